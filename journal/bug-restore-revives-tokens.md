@@ -1,9 +1,13 @@
-# Open: a restored backup revives revoked personal tokens
+# A restored backup revived revoked personal tokens
 
-- **Found by:** a model reading the manual, which names it as a limit.
-- **Cause:** Only the state directory records a revocation.
-- **Why the peer cannot fix it alone:** Run 1: the operator makes a backup, loses the disk and restores it. Run 2: the same, with a revocation before the loss. The peer starts from the same bytes in both, and gets the same messages,
-  since no other member knows of tokens. It must accept the token in run 1, so it does in run 2. A second file of revocations is restored with the first.
-- **What would fix it:** Saving each revocation at the voters, and accepting no personal token after a start until they have answered. That needs a new kind of change, which voters of 0.2.0 cannot store, and no token could be
-  revoked without a majority. It was not tried.
-- **Test:** `PersonalTokensTest.restoredBackupRevivesNoRevokedToken` is expected to fail.
+- **Found by:** a model reading the manual, which named it as a limit.
+- **How it showed:** A token that was revoked after a backup worked again once that backup was restored.
+- **Cause:** Only the state directory recorded a revocation, and no file in it can tell a restore from a restart.
+- **Fix:** Other members store the ids of a peer's revoked tokens (`RevocationExchange`), and a start suspends its personal tokens until they have answered. The set only grows, so it needs no order and no log entry,
+  which voters of 0.2.0 could not store. A write needs a majority of the voters without the peer itself, and a read no more voters than a query. `revoked-tokens` keeps the ids locally, so that new voters get them.
+- **Limits:** A revocation takes effect without a majority too, with a warning, and is lost if the peer's disk is lost before the voters return. Revocations under 0.2.0 left no record.
+  The voters do not pass ids on, so they are also lost if the voters are replaced while the peer is down, and it then returns from a backup.
+- **Test:** `PersonalTokensTest.restoredBackupRevivesNoRevokedToken` restores one file. `RestoredTokensTest` restores both on real processes, at a member and at the sole voter.
+- **Script:** None.
+- **Cost:** A new message and two kinds of file. After a start, personal tokens get 503 until the voters have answered, which takes up to 2 s longer if one is silent. So does a revocation.
+  A peer with personal tokens sends one request a minute to each holder. Not timed.

@@ -9,7 +9,12 @@
 - **What no fix can cover.** Three voters a, b and c, and no witnesses. Run 1: b and c are cut off, a saves nothing and stops, and the links return. Run 2: c's memory is saved, a and c acknowledge
   a change while b is cut off, a stops, and c is reverted. From then on b and c have the same memory, disks and messages in both runs. They must confirm in run 1, since a majority
   runs, and so they do in run 2. A clock does not help: a long pause of c in run 1 shows the same jump.
-- **What is not built.** With witnesses, about 5 s remain between the revert and the check. Closing them needs a read of the witnesses, or one more voter, in every confirmation. Queries with a bare majority would then need six witnesses of each voter.
-- **Test.** `VoterFaultTest.witnessesStopAVoterThatIsRevertedWithItsMemory` and `QuorumReaderTest` fail without the fix. `voterRevertedWithItsMemoryConfirmsNoOldVersion` is run 2, and is expected to fail.
+- **Second fix.** With witnesses, about 5 s remained between the revert and that check. A confirmation now needs one voter more than a majority, which shares two voters with each acknowledgement.
+  If it lacks that one after 10 ms, each voter of the majority reads its mark first. Four of nine witnesses and the other voters of a majority share a holder with each write, so that needs fewer than the six of a start.
+  A voter that finds its log behind logs the two positions, and reports the reason in its status.
+- **What that leaves.** Several voters that are reverted together can fill the larger quorum; covering them needs the witnesses in every confirmation. Memory that was saved between storing a change and applying it reaches the mark.
+  Waiting for such an entry would stop queries for an election whenever one of three voters fails during a change.
+- **Test.** `VoterFaultTest`: `witnessesStopAVoterThatIsRevertedWithItsMemory`, `voterWithWitnessesThatIsRevertedWithItsMemoryConfirmsNoOldVersion`, and `bareMajorityConfirmsWhileFourWitnessesOfEachVoterRun` for the availability; `QuorumReaderTest`.
+  `voterRevertedWithItsMemoryConfirmsNoOldVersion` is run 2, and is expected to fail.
 - **Script.** None. No process was really reverted; the tests run two nodes with one key.
-- **Cost.** One read of its marks by each voter that loses its leader. Not timed.
+- **Cost.** With witnesses, a confirmation asks four of five voters, or all three. With a bare majority it takes two more round trips, and fails if six witnesses of one of those voters are down too. A new message and field. Not timed.

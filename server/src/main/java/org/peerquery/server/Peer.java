@@ -32,6 +32,7 @@ import org.peerquery.publish.Publisher;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
+import org.peerquery.registry.node.RevocationExchange;
 import org.peerquery.security.Identity;
 import org.peerquery.server.http.Authenticator;
 import org.peerquery.server.http.HttpCounters;
@@ -59,6 +60,7 @@ public final class Peer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
   private static final long GRAPH_TIMEOUT_MILLIS = 30_000;
   private static final long WARM_UP_TIMEOUT_SECONDS = 30;
+  private static final long REVOCATION_WAIT_SECONDS = 5;
   private static final long RECOVERY_POLL_MILLIS = 100;
 
   /** Closed from the last to the first, so that each outlives its users. */
@@ -177,7 +179,11 @@ public final class Peer implements AutoCloseable {
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       PublicSearchRoutes.addRoutes(routes, settings.name(), router, catalog.getConfig().searches());
       PersonalTokens personalTokens = new PersonalTokens(state.getPersonalTokensFile());
-      TokenRoutes.addRoutes(routes, personalTokens);
+      RevocationKeeper revocations =
+          addComponent(
+              new RevocationKeeper(
+                  personalTokens, new RevocationExchange(transport, members), eventLoops));
+      TokenRoutes.addRoutes(routes, personalTokens, revocations);
       Authenticator authenticator = state.readTokens().orElse(personalTokens);
       new StatusRoutes(registry, transport, this::getPhase, breaker, evaluatorCounters.getStalls())
           .addRoutes(
@@ -199,6 +205,7 @@ public final class Peer implements AutoCloseable {
       transport.bindPort(settings.getTransportHost(), settings.listenPort());
       registry.addOwnVersionListener(publisher::publishChanges);
       registry.startRoles();
+      revocations.startExchanges();
       mirrors.startFollowing();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
       publisher.publishChanges();
@@ -229,6 +236,11 @@ public final class Peer implements AutoCloseable {
       var _ =
           publisher
               .getFirstPublication()
+              .thenCompose(
+                  _ ->
+                      revocations
+                          .getFirstRead()
+                          .completeOnTimeout(false, REVOCATION_WAIT_SECONDS, TimeUnit.SECONDS))
               .thenRun(
                   () -> {
                     addressKeeper.startChecks(publisher::publishChanges);

@@ -1,7 +1,9 @@
 package org.peerquery.server;
 
 import static org.peerquery.server.JsonArrays.writeObjects;
+import static org.peerquery.server.JsonArrays.writeStrings;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -14,9 +16,12 @@ import org.peerquery.server.http.Routes;
 
 /** The endpoints that create, list and revoke {@link PersonalTokens}. */
 final class TokenRoutes {
+  private static final String UNSTORED_WARNING =
+      "the token is refused from now on, but too few voters have stored that; this peer keeps sending it, and until then a restore from a backup revives the token";
+
   private TokenRoutes() {}
 
-  static void addRoutes(Routes routes, PersonalTokens tokens) {
+  static void addRoutes(Routes routes, PersonalTokens tokens, RevocationKeeper revocations) {
     routes.addBlockingRoute("GET", "/v1/tokens", Access.ADMIN, call -> listTokens(tokens));
     LocalFence fence = new LocalFence();
     routes.addFencedRoute(
@@ -30,9 +35,15 @@ final class TokenRoutes {
         fence,
         call -> {
           String name = call.getPathParameter("name");
-          tokens.revokeToken(name);
+          List<String> warnings =
+              revocations.revokeToken(name) ? List.of() : List.of(UNSTORED_WARNING);
           return CompletableFuture.completedFuture(
-              ApiResponse.ofFields(200, json -> json.writeStringField("name", name)));
+              ApiResponse.ofFields(
+                  200,
+                  json -> {
+                    json.writeStringField("name", name);
+                    writeStrings(json, "warnings", warnings);
+                  }));
         });
   }
 

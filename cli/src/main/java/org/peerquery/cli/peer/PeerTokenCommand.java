@@ -5,6 +5,7 @@ import java.util.Map;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
+import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -48,7 +49,9 @@ final class PeerTokenCommand {
 
     @Override
     protected int callPeer(PeerClient client) throws IOException {
-      client.requestJson("DELETE", "/v1/tokens/" + PeerClient.encodeSegment(name), "");
+      AnswerPrinter.printWarnings(
+          client.requestJson("DELETE", "/v1/tokens/" + PeerClient.encodeSegment(name), ""),
+          getErr());
       getOut().println("the token of " + name + " is revoked");
       return Main.EXIT_SUCCESS;
     }

@@ -20,10 +20,13 @@ final class JoinReceiptSender {
 
   /** Does not block, and ignores the outcome. */
   void sendReceipt(String peer) {
-    for (byte[] receipt : receipts) {
-      var _ =
-          transport.sendRequest(
-              peer, Protocol.JOIN_RECEIPT, receipt, Deadline.afterMillis(TIMEOUT_MILLIS));
-    }
+    receipts.forEach(receipt -> sendReceipt(peer, receipt));
+  }
+
+  /** Sends another encoded {@code receipt} in the same way. */
+  void sendReceipt(String peer, byte[] receipt) {
+    var _ =
+        transport.sendRequest(
+            peer, Protocol.JOIN_RECEIPT, receipt, Deadline.afterMillis(TIMEOUT_MILLIS));
   }
 }

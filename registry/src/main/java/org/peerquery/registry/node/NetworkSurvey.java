@@ -33,11 +33,17 @@ final class NetworkSurvey {
   private final MemberDirectory directory;
   private final ContactLog contacts;
   private final JoinReceiptSender receiptSender;
+  private final VoterReceipts voterReceipts;
   private @Nullable CompletableFuture<NetworkStatus> runningRead;
   private volatile @Nullable NetworkStatus lastStatus;
   private volatile Deadline nextRefresh = Deadline.afterMillis(0);
 
-  NetworkSurvey(Transport transport, MemberDirectory directory, ContactLog contacts) {
+  NetworkSurvey(
+      Transport transport,
+      MemberDirectory directory,
+      ContactLog contacts,
+      VoterReceipts voterReceipts) {
+    this.voterReceipts = voterReceipts;
     this.transport = transport;
     this.directory = directory;
     this.contacts = contacts;
@@ -64,8 +70,13 @@ final class NetworkSurvey {
             .filter(member -> member.liveness() == NetworkStatus.Liveness.DOWN)
             .toList();
     if (!downMembers.isEmpty()) {
-      receiptSender.sendReceipt(
-          downMembers.get(ThreadLocalRandom.current().nextInt(downMembers.size())).member().name());
+      Member member =
+          downMembers.get(ThreadLocalRandom.current().nextInt(downMembers.size())).member();
+      receiptSender.sendReceipt(member.name());
+      RegistryProto.JoinReceipt receipt = voterReceipts.findReceipt(member);
+      if (receipt != null) {
+        receiptSender.sendReceipt(member.name(), receipt.toByteArray());
+      }
     }
   }
 

@@ -76,9 +76,12 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final SuspectedMappings suspectedMappings;
   private final VoterDuties voterDuties;
   private final NetworkSurvey survey;
+  private final VoterReceipts voterReceipts;
+  private final RevocationStore revocationStore;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
+  private final ExecutorService receiptPool = Tasks.createPool("registry-receipts", 1, 2);
   private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
 
   /** A change can wait for a leader until its deadline, and reads need none. */
@@ -141,13 +144,20 @@ public final class RegistryNode implements Registry, AutoCloseable {
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, seenVersions, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
-    survey = new NetworkSurvey(transport, directory, service.getContacts());
+    voterReceipts = new VoterReceipts(transport, directory);
+    transport.registerRequestHandler(
+        Protocol.RECEIPTS,
+        _ -> CompletableFuture.completedFuture(voterReceipts.encodeReply(service.signReceipt())));
+    revocationStore = new RevocationStore(directory.getStateDirectory());
+    transport.registerRequestHandler(Protocol.REVOCATIONS, revocationStore::handleRequest);
+    survey = new NetworkSurvey(transport, directory, service.getContacts(), voterReceipts);
     voterDuties =
         new VoterDuties(
             () -> {
               RoleKeeper keeper =
                   new RoleKeeper(transport.getLocalName(), directory, quorumReader, sender);
               return () -> {
+                requestReceipts();
                 survey.refreshIfDue();
                 keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
               };
@@ -180,6 +190,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
     changePool.shutdownNow();
     service.close();
     markStore.close();
+    revocationStore.close();
+    receiptPool.shutdownNow();
+    receiptPool.close();
     directoryFollower.close();
     graphFollower.close();
     seenVersions.close();
@@ -509,7 +522,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
     if (directory.hasRole(transport.getLocalName(), Role.COORDINATOR)) {
       graphLoader.startFollowing();
     }
+    // A new voter asks at once, since the one that it replaces may stop within a second.
+    requestReceipts();
     service.applyVoterRole();
     voterDuties.setEnabled(directory.hasRole(transport.getLocalName(), Role.VOTER));
+  }
+
+  private void requestReceipts() {
+    List<String> voters = directory.listVoterNames();
+    if (voters.contains(transport.getLocalName()) && voterReceipts.isFetchDue()) {
+      var _ = Tasks.submitTask(receiptPool, () -> voterReceipts.fetchReceipts(voters));
+    }
   }
 }

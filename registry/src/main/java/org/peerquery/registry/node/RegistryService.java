@@ -80,6 +80,9 @@ final class RegistryService implements AutoCloseable {
           return CompletableFuture.completedFuture(getStatus().encodeStatus());
         });
     transport.registerRequestHandler(
+        Protocol.CHECKED_STATUS,
+        _ -> getVoter().checkMark().handle((_, failure) -> encodeCheckedStatus(failure)));
+    transport.registerRequestHandler(
         Protocol.DISK_SPACE,
         _ ->
             Tasks.submitTask(
@@ -183,6 +186,22 @@ final class RegistryService implements AutoCloseable {
 
   ContactLog getContacts() {
     return watches.getContacts();
+  }
+
+  /** Returns null unless this member is a voter that can confirm. */
+  RegistryProto.@Nullable JoinReceipt signReceipt() {
+    Voter running = voter;
+    return running == null ? null : running.signReceipt();
+  }
+
+  private byte[] encodeCheckedStatus(@Nullable Throwable failure) {
+    var status = getStatus().toProto().toBuilder().setNeedsMarkCheck(false);
+    if (failure != null && status.getCanConfirm()) {
+      status
+          .setCanConfirm(false)
+          .setProblem(String.valueOf(Tasks.convertFailure(failure).getMessage()));
+    }
+    return status.build().toByteArray();
   }
 
   private byte[] encodeSurveyReply() {

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * At the leader, keeps each role filled from the approved volunteers. It sends the same commands as
  * an administrator, one at a time, so the leader's checks of a change of the Raft group apply. It
- * sends nothing for a role without an approval. Methods block. Not thread-safe.
+ * sends nothing for a role without an approval, except to undo a grant to a member that never got
+ * to vote. Methods block. Not thread-safe.
  */
 final class RoleKeeper {
   /** The system property with the time for which a holder may be down before it is replaced. */
@@ -85,17 +86,21 @@ final class RoleKeeper {
             .filter(member -> member.hasRole(role))
             .map(Member::name)
             .toList();
+    NodeStatus local =
+        hasApproval || role == Role.VOTER ? probeMembers(List.of(localName)).get(localName) : null;
+    Set<String> pendingHolders = new HashSet<>();
+    if (local != null && role == Role.VOTER) {
+      pendingHolders.addAll(holders);
+      pendingHolders.removeAll(local.configuration().voters());
+    }
+    List<String> watchedHolders = hasApproval ? holders : List.copyOf(pendingHolders);
     outages
         .keySet()
-        .removeIf(
-            outage -> outage.role() == role && !(hasApproval && holders.contains(outage.member())));
-    NodeStatus local = hasApproval ? probeMembers(List.of(localName)).get(localName) : null;
-    if (local == null || !local.canConfirm()) {
+        .removeIf(outage -> outage.role() == role && !watchedHolders.contains(outage.member()));
+    if (local == null || !local.canConfirm() || (!hasApproval && watchedHolders.isEmpty())) {
       return null;
     }
-    Set<String> pendingHolders = new HashSet<>(role == Role.VOTER ? holders : List.of());
-    pendingHolders.removeAll(local.configuration().voters());
-    Set<String> lostHolders = findLostHolders(role, holders, pendingHolders);
+    Set<String> lostHolders = findLostHolders(role, watchedHolders, pendingHolders);
     Set<String> replacedHolders = replacedHoldersByRole.computeIfAbsent(role, _ -> new HashSet<>());
     replacedHolders.retainAll(lostHolders);
     List<String> candidates = listCandidates(directory, role);

@@ -39,4 +39,9 @@ public record Configuration(long logIndex, List<String> voters) {
   public boolean isMajorityIn(Collection<String> names) {
     return voters.stream().filter(names::contains).count() >= getMajority();
   }
+
+  /** Returns whether {@code names} share at least two voters with every majority. */
+  public boolean sharesTwoWithEachMajority(Collection<String> names) {
+    return voters.stream().filter(names::contains).count() > (voters.size() + 1) / 2;
+  }
 }

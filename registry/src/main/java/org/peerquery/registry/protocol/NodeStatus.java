@@ -15,6 +15,7 @@ import org.peerquery.proto.RegistryProto;
  * @param hasLeader whether the replica hears from a leader, and so learns of changes
  * @param configuration the last configuration that the replica applied
  * @param problem why the replica is not running; empty if it is, or is about to
+ * @param needsMarkCheck whether its witnesses could still show that it was reverted with its memory
  */
 public record NodeStatus(
     long directoryVersion,
@@ -26,7 +27,8 @@ public record NodeStatus(
     int term,
     Configuration configuration,
     OptionalLong versionHash,
-    String problem) {
+    String problem,
+    boolean needsMarkCheck) {
   public static NodeStatus createWithoutReplica(long directoryVersion) {
     return new NodeStatus(
         directoryVersion,
@@ -38,7 +40,8 @@ public record NodeStatus(
         0,
         Configuration.UNKNOWN,
         OptionalLong.empty(),
-        "it holds no replica");
+        "it holds no replica",
+        false);
   }
 
   public static NodeStatus decodeStatus(byte[] payload) {
@@ -56,7 +59,8 @@ public record NodeStatus(
         checkUnsigned(status.getTerm()),
         Configuration.fromProto(status.getConfiguration()),
         status.hasVersionHash() ? OptionalLong.of(status.getVersionHash()) : OptionalLong.empty(),
-        status.getProblem());
+        status.getProblem(),
+        status.getNeedsMarkCheck());
   }
 
   public NodeStatus replaceDirectoryVersion(long otherVersion) {
@@ -70,7 +74,8 @@ public record NodeStatus(
         term,
         configuration,
         versionHash,
-        problem);
+        problem,
+        needsMarkCheck);
   }
 
   public Versions getVersions() {
@@ -86,6 +91,7 @@ public record NodeStatus(
     versionHash.ifPresent(status::setVersionHash);
     return status
         .setProblem(problem)
+        .setNeedsMarkCheck(needsMarkCheck)
         .setDirectoryVersion(directoryVersion)
         .setVersion(version)
         .setDataVersion(dataVersion)

@@ -49,6 +49,16 @@ public final class Protocol {
   /** Any member answers with the free space of its disk, which a new voter needs. */
   public static final MessageType DISK_SPACE = new MessageType(31, "registry_disk_space", true);
 
+  /** Like {@link #STATUS}, once the voter has compared its log with the mark at its witnesses. */
+  public static final MessageType CHECKED_STATUS =
+      new MessageType(36, "registry_checked_status", true);
+
+  /** A voter answers with a receipt of its own, and those that it holds from other voters. */
+  public static final MessageType RECEIPTS = new MessageType(37, "registry_receipts", true);
+
+  /** Any member adds to the revoked personal tokens that it holds for the sender. */
+  public static final MessageType REVOCATIONS = new MessageType(38, "registry_revocations", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

@@ -19,6 +19,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
+import org.peerquery.transport.MessageType;
 import org.peerquery.transport.Transport;
 
 /**
@@ -33,6 +34,10 @@ import org.peerquery.transport.Transport;
  * leader starts a configuration change only once a majority has applied the previous one. A
  * majority of an outdated configuration therefore always reveals a newer one. See
  * journal/version-confirmation.md.
+ *
+ * <p>The one voter that two majorities share may have been reverted with its memory. Among voters
+ * with witnesses, a read therefore needs one more voter, or else a majority that has checked its
+ * marks since the read began.
  */
 public final class QuorumReader {
   /** A read asks one majority first, and the other voters after this delay or a failure. */
@@ -43,6 +48,9 @@ public final class QuorumReader {
 
   /** A read fails with the cause once no majority has been available for this long. */
   private static final long OUTAGE_GRACE_MILLIS = 1_000;
+
+  /** While reads end with checked marks, one of them asks all voters at this interval. */
+  private static final long FULL_READ_INTERVAL_MILLIS = 1_000;
 
   private final Transport transport;
   private final ScheduledExecutorService timer;
@@ -57,6 +65,8 @@ public final class QuorumReader {
       new AtomicReference<>(new Versions(0, 0));
 
   private volatile List<String> fastestVoters = List.of();
+  private volatile boolean usesMarkChecks;
+  private volatile Deadline nextFullRead = Deadline.afterMillis(0);
 
   /** Until it expires, an outage is known and reads skip the grace period. */
   private volatile Deadline knownOutage = Deadline.afterMillis(0);
@@ -94,13 +104,22 @@ public final class QuorumReader {
     Read read = new Read(condition, Deadline.afterMillis(timeoutMillis));
     Tasks.scheduleUnlessDone(read.result, timer, HEDGE_DELAY_MILLIS, read::askRemainingVoters);
     List<String> firstVoters = fastestVoters;
+    if (usesMarkChecks && nextFullRead.isExpired()) {
+      nextFullRead = Deadline.afterMillis(FULL_READ_INTERVAL_MILLIS);
+      firstVoters = List.of();
+    }
     read.askVoters(firstVoters.isEmpty() ? listedVoters.get() : firstVoters);
     return read.result;
   }
 
   public CompletableFuture<NodeStatus> readStatus(String peer, Deadline deadline) {
+    return readStatus(peer, Protocol.STATUS, deadline);
+  }
+
+  private CompletableFuture<NodeStatus> readStatus(
+      String peer, MessageType type, Deadline deadline) {
     return transport
-        .sendRequest(peer, Protocol.STATUS, seenStamps.get().toProto().toByteArray(), deadline)
+        .sendRequest(peer, type, seenStamps.get().toProto().toByteArray(), deadline)
         .thenApply(NodeStatus::decodeStatus);
   }
 
@@ -122,6 +141,8 @@ public final class QuorumReader {
     private final Deadline deadline;
     private final Versions minVersions = majorityVersions.get();
     private final Set<String> askedVoters = ConcurrentHashMap.newKeySet();
+    private final Set<String> checkedVoters = ConcurrentHashMap.newKeySet();
+    private volatile boolean isHedged;
     private final Map<String, Reply> acceptedReplies = new ConcurrentHashMap<>();
 
     private final Map<String, String> problemsByVoter = new ConcurrentSkipListMap<>();
@@ -138,7 +159,9 @@ public final class QuorumReader {
         result.completeExceptionally(createUnconfirmedError());
         return;
       }
+      isHedged = true;
       askVoters(listedVoters.get());
+      requestMarkChecks();
       checkOutage();
       Tasks.scheduleUnlessDone(result, timer, FAILED_RETRY_MILLIS, this::askRemainingVoters);
     }
@@ -180,16 +203,30 @@ public final class QuorumReader {
     }
 
     void askVoters(List<String> voters) {
-      for (String voter : voters) {
-        if (!result.isDone() && askedVoters.add(voter)) {
-          askVoter(voter);
+      for (String voter : voters.stream().filter(askedVoters::add).toList()) {
+        if (!result.isDone()) {
+          askVoter(voter, Protocol.STATUS);
         }
       }
     }
 
-    private void askVoter(String voter) {
+    /** Has a majority check its marks, once no further voter is expected to answer at once. */
+    private void requestMarkChecks() {
+      if (newestConfiguration.get().isMajorityIn(acceptedReplies.keySet())
+          && (isHedged || acceptedReplies.keySet().containsAll(askedVoters))) {
+        for (Reply reply : acceptedReplies.values()) {
+          if (!result.isDone()
+              && reply.status().needsMarkCheck()
+              && checkedVoters.add(reply.voter())) {
+            askVoter(reply.voter(), Protocol.CHECKED_STATUS);
+          }
+        }
+      }
+    }
+
+    private void askVoter(String voter, MessageType type) {
       var _ =
-          readStatus(voter, deadline)
+          readStatus(voter, type, deadline)
               .whenComplete(
                   (status, failure) -> {
                     if (status != null) {
@@ -204,7 +241,7 @@ public final class QuorumReader {
                           result,
                           timer,
                           canConfirm ? LAGGING_RETRY_MILLIS : FAILED_RETRY_MILLIS,
-                          () -> askVoter(voter));
+                          () -> askVoter(voter, type));
                       askVoters(listedVoters.get());
                     }
                   });
@@ -221,14 +258,23 @@ public final class QuorumReader {
       Comparator<Reply> byVersions =
           Comparator.comparing(accepted -> accepted.status().getVersions());
       Reply newest = Collections.max(replies.values(), byVersions);
+      boolean hasSpareVoter = configuration.sharesTwoWithEachMajority(replies.keySet());
+      List<String> trustedVoters =
+          replies.values().stream()
+              .filter(accepted -> hasSpareVoter || !accepted.status().needsMarkCheck())
+              .map(Reply::voter)
+              .toList();
       if (!result.isDone()
-          && configuration.isMajorityIn(replies.keySet())
+          && configuration.isMajorityIn(trustedVoters)
           && !minVersions.isNewerThan(newest.status().getVersions())) {
         knownOutage.cancel();
         fastestVoters = configuration.voters().stream().filter(replies::containsKey).toList();
+        usesMarkChecks = !hasSpareVoter && !checkedVoters.isEmpty();
         recordMajorityVersions(
             Collections.min(replies.values(), byVersions).status().getVersions());
         result.complete(newest);
+      } else {
+        requestMarkChecks();
       }
     }
   }

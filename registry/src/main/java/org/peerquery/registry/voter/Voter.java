@@ -28,6 +28,7 @@ import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.witness.MarkChecker;
 import org.peerquery.registry.witness.MarkRegister;
 import org.peerquery.registry.witness.MarkSigner;
 import org.peerquery.registry.witness.WitnessRefresher;
@@ -54,10 +55,14 @@ public final class Voter implements AutoCloseable {
   private static final long RESTART_DELAY_MILLIS = 1_000;
   private static final int MAX_QUEUED_READ_COUNT = 4_096;
 
+  private static final String REVERT_PROBLEM =
+      "its log ends before the mark at its witnesses, as after a revert of its machine or a run of a copy";
+
   private final Transport transport;
   private final QuorumReader quorumReader;
   private final Supplier<Directory> directories;
   private final MarkRegister marks;
+  private final MarkChecker markChecker;
   private final LogStore store;
   private final AppliedState applied;
   private final ChangeProcessor processor;
@@ -99,6 +104,7 @@ public final class Voter implements AutoCloseable {
         new LogStore(
             stateDirectory,
             image -> marks.advanceMark(image.vote().term(), image.highestPosition()));
+    markChecker = new MarkChecker(marks);
     signer = new MarkSigner(identity);
     receiptSalt = new ReceiptSaltFile(stateDirectory).readSalt();
     manifestHistory = new ManifestHistory(stateDirectory);
@@ -187,7 +193,25 @@ public final class Voter implements AutoCloseable {
         image == null ? 0 : image.vote().term(),
         applied.getConfiguration(),
         state.findVersionHash(state.getVersion()),
-        rollback == null ? problem : rollback);
+        rollback != null
+            ? rollback
+            : hasOldLog && applied.isCaughtUp() && problem.isEmpty() ? REVERT_PROBLEM : problem,
+        hasWitnesses && marks.hasWitnesses());
+  }
+
+  /**
+   * Completes once {@link #getStatus} reflects each revert before this call, and fails if too few
+   * witnesses answer.
+   */
+  public CompletableFuture<Boolean> checkMark() {
+    return markChecker.requestCheck();
+  }
+
+  /** Returns a signature of the applied versions, or null unless they are known to be current. */
+  public RegistryProto.@Nullable JoinReceipt signReceipt() {
+    return getStatus().canConfirm()
+        ? signer.signReceipt(VersionStamp.fromState(applied.getState()).toProto(), receiptSalt)
+        : null;
   }
 
   /** Answers one of the {@link StateReads} off the event loop. */
@@ -247,6 +271,7 @@ public final class Voter implements AutoCloseable {
   public void close() throws IOException {
     threads.forEach(Thread::interrupt);
     readPool.shutdown();
+    markChecker.close();
     try {
       for (Thread thread : threads) {
         thread.join();
@@ -318,6 +343,13 @@ public final class Voter implements AutoCloseable {
   private void checkMarkPosition(LogPosition position) {
     LogImage image = store.findImage();
     if (image != null && position.compareTo(image.highestPosition()) > 0) {
+      if (!hasOldLog && applied.isCaughtUp()) {
+        LOGGER.error(
+            "this voter stops confirming and recovers its log: {}. The log reaches {}, and the mark {}",
+            REVERT_PROBLEM,
+            image.highestPosition(),
+            position);
+      }
       hasOldLog = true;
     }
   }

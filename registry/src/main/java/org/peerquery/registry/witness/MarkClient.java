@@ -30,6 +30,32 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
   }
 
   /**
+   * Returns the replies of {@code members} once those meet {@code condition}, or all have ended.
+   */
+  Map<String, WitnessProto.MarkReply> readMarks(
+      Collection<String> members, Predicate<Set<String>> condition) {
+    byte[] request = createRequest().build().toByteArray();
+    Map<String, WitnessProto.MarkReply> replies = new ConcurrentHashMap<>();
+    CompletableFuture<Boolean> quorum = new CompletableFuture<>();
+    CompletableFuture<?>[] reads =
+        members.stream()
+            .map(
+                member ->
+                    sendRequest(member, request)
+                        .thenAccept(
+                            reply -> {
+                              replies.put(member, reply);
+                              if (condition.test(replies.keySet())) {
+                                quorum.complete(true);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    Tasks.awaitResult(
+        CompletableFuture.anyOf(quorum, CompletableFuture.allOf(reads).handle((_, _) -> true)));
+    return Map.copyOf(replies);
+  }
+
+  /**
    * Returns once each group has stored {@code mark} at six witnesses, or else at enough voters, and
    * the members that stored it meet {@code condition}.
    */

@@ -9,9 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
@@ -46,7 +48,7 @@ public final class MarkRegister {
   private final Consumer<LogPosition> positionListener;
 
   /** The newest mark that any member may hold. */
-  private Mark mark = Mark.NONE;
+  private volatile Mark mark = Mark.NONE;
 
   /** Whether a write of {@code mark} has completed. */
   private boolean isStored;
@@ -96,6 +98,39 @@ public final class MarkRegister {
     }
     positionListener.accept(merged.position());
     return new MarkReading(merged, seenVersions);
+  }
+
+  /** Returns whether this voter's marks are written to witnesses. It does not block. */
+  public boolean hasWitnesses() {
+    return !mark.policy().groups().contains(WitnessGroup.NONE);
+  }
+
+  /**
+   * Passes a position to the listener that covers each mark stored before this call, also by a
+   * process whose memory was lost in a revert. It does not wait for a running write.
+   */
+  public void checkMark() {
+    Mark merged = mark;
+    WitnessPolicy askedPolicy = null;
+    while (!merged.policy().equals(askedPolicy)) {
+      WitnessPolicy policy = merged.policy();
+      Predicate<Set<String>> isQuorum =
+          names -> policy.groups().stream().allMatch(group -> group.intersectsEachWrite(names));
+      Map<String, WitnessProto.MarkReply> replies =
+          client.readMarks(policy.listHolders(), isQuorum);
+      for (WitnessProto.MarkReply reply : replies.values()) {
+        merged = merged.mergeMark(signer.verifyMark(reply.getMark()));
+      }
+      positionListener.accept(merged.position());
+      if (!isQuorum.test(replies.keySet())) {
+        Set<String> missing = new TreeSet<>(policy.listHolders());
+        missing.removeAll(replies.keySet());
+        throw new PeerQueryException(
+            ErrorCode.UNAVAILABLE,
+            "too few of its witnesses answer to rule out a revert; start " + missing);
+      }
+      askedPolicy = policy;
+    }
   }
 
   /** Stores the first mark of a run of the Raft node, under the policy of {@code reading}. */

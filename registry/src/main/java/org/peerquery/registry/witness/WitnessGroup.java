@@ -72,6 +72,13 @@ record WitnessGroup(List<String> witnesses, List<String> voters) {
     return hasWitnessQuorum(members) && hasVoterMajority(replicas);
   }
 
+  /** Returns whether {@code names} include a holder of each stored mark, unless its disk is old. */
+  boolean intersectsEachWrite(Collection<String> names) {
+    return equals(NONE)
+        || (countNames(witnesses, names) > witnesses.size() - WITNESS_QUORUM
+            && hasVoterMajority(names));
+  }
+
   /** Returns how many of {@code voters} complete a majority with the owner of the marks. */
   private int getVoterReadCount() {
     return (voters.size() + 1) / 2;

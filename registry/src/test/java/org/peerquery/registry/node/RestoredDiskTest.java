@@ -297,19 +297,46 @@ class RestoredDiskTest {
       RegistryNode halle = founded.startNodes("halle").getNode("halle");
       founder.setRole("halle", Role.VOTER, true, createDeadline()).join();
       halle.setRole("founder", Role.VOTER, false, createDeadline()).join();
-      founded.stopNodes("founder");
-      founded.restoreState("founder");
+      restoreFounderAndAwaitStop(founded, "halle");
+    }
+  }
+
+  @Test
+  void restoredFounderStopsAlthoughItSignedTheJoinOfNoVoter() throws IOException {
+    try (RegistryNetwork founded =
+        new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {
+      founded.backUpState("founder");
       founded.startNodes("founder");
-      // The founder counts as down 50 s after its last poll.
-      Deadline deadline = Deadline.afterMillis(150_000);
-      while (!founded
-          .readStatus("founder", "founder")
-          .join()
-          .problem()
-          .contains("peer 'halle' has seen")) {
-        assertThat(deadline.isExpired()).as("the founder never got the receipt").isFalse();
-        Tasks.sleepMillis(100);
+      String voter = "founder";
+      for (String successor : List.of("halle", "ulm")) {
+        founded.joinPeer(
+            founded.getNode(voter).invitePeer(successor, false, List.of(), createDeadline()).join(),
+            Identity.generateIdentity(successor));
+        founded.startNodes(successor);
+        founded.getNode(voter).setRole(successor, Role.VOTER, true, createDeadline()).join();
+        founded.getNode(successor).setRole(voter, Role.VOTER, false, createDeadline()).join();
+        voter = successor;
       }
+      founded.stopNodes("halle ulm");
+      founded.startNodes("halle ulm");
+      restoreFounderAndAwaitStop(founded, "ulm");
+    }
+  }
+
+  private static void restoreFounderAndAwaitStop(RegistryNetwork founded, String voter)
+      throws IOException {
+    founded.stopNodes("founder");
+    founded.restoreState("founder");
+    founded.startNodes("founder");
+    // The founder counts as down 50 s after its last poll.
+    Deadline deadline = Deadline.afterMillis(150_000);
+    while (!founded
+        .readStatus("founder", "founder")
+        .join()
+        .problem()
+        .contains("peer '" + voter + "' has seen")) {
+      assertThat(deadline.isExpired()).as("the founder never got the receipt").isFalse();
+      Tasks.sleepMillis(100);
     }
   }
 

@@ -333,6 +333,44 @@ class VoterFaultTest {
   }
 
   @Test
+  void voterWithWitnessesThatIsRevertedWithItsMemoryConfirmsNoOldVersion() throws IOException {
+    String members = "m1 m2 m3 m4 m5 m6 m7 m8 m9";
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", members).startNodes(members)) {
+      long version = saveChangeAndRevertVoter(network, true);
+      for (Deadline deadline = Deadline.afterMillis(5_000); !deadline.isExpired(); ) {
+        assertThat(network.getNode("c").confirmVersion(deadline).exceptionally(_ -> version).join())
+            .isGreaterThanOrEqualTo(version);
+      }
+      assertThat(network.readStatus("c", "c").join().problem()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void bareMajorityConfirmsWhileFourWitnessesOfEachVoterRun() throws IOException {
+    String members = "m1 m2 m3 m4 m5 m6 m7 m8 m9";
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", members).startNodes("a b c " + members)) {
+      waitUntil(
+          "no voter is a witness",
+          () ->
+              Stream.of("a", "b", "c")
+                  .allMatch(
+                      voter -> String.join(" ", network.listWitnesses(voter)).equals(members)));
+      long version = network.putEdit("a", "b", 0);
+      List.of("a", "b", "c").forEach(voter -> network.awaitVersion(voter, version));
+      network.stopNodes("m5 m6 m7 m8 m9 a");
+      for (int readIndex = 0; readIndex < 200; readIndex++) {
+        assertThat(network.confirmVersion("m1")).isEqualTo(version);
+      }
+      network.stopNodes("m4");
+      network.awaitOutage("m1", "too few of its witnesses");
+      network.startNodes("m4");
+      assertThat(network.awaitConfirmation("m1")).isEqualTo(version);
+    }
+  }
+
+  @Test
   void witnessesStopAVoterThatIsRevertedWithItsMemory() throws IOException {
     String members = "m1 m2 m3 m4 m5 m6 m7 m8 m9";
     try (RegistryNetwork network =

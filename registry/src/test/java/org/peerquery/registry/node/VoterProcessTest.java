@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -25,6 +26,7 @@ import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.transport.Role;
 
 /** Faults that need voters in processes of their own. */
 class VoterProcessTest {
@@ -124,6 +126,27 @@ class VoterProcessTest {
           () -> network.readStatus("voter", "bonn").handle((_, failure) -> failure == null).join());
       network.getNode("voter").removePeer("voter", RemovalMode.DELETE, createDeadline()).join();
       assertThat(network.listVoters("jena")).containsExactly("jena");
+    }
+  }
+
+  @Test
+  void newVoterThatCannotStoreTheLogLosesItsRole() throws IOException {
+    System.setProperty(RoleKeeper.DELAY_PROPERTY, "4");
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "bonn jena").startNodes("voter jena")) {
+      network.putLargeEdits("voter", "jena", 4);
+      // The disk has free space, but a write fails once its file exceeds 4 MiB.
+      processes.put("bonn", new NodeProcess(network, "bonn", "ulimit -f 8192"));
+      waitUntil(
+          "bonn answers",
+          () -> network.readStatus("voter", "bonn").handle((_, failure) -> failure == null).join());
+      var grant =
+          network.getNode("voter").setRole("bonn", Role.VOTER, true, Deadline.afterMillis(3_000));
+      waitUntil("bonn has the role", () -> network.listVoters("voter").contains("bonn"));
+      assertThatThrownBy(grant::join).hasCauseInstanceOf(PeerQueryException.class);
+      waitUntil("bonn has lost the role", () -> !network.listVoters("voter").contains("bonn"));
+    } finally {
+      System.clearProperty(RoleKeeper.DELAY_PROPERTY);
     }
   }
 

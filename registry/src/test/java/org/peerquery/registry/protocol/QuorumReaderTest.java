@@ -58,7 +58,8 @@ class QuorumReaderTest {
                 1,
                 new Configuration(1, VOTERS),
                 OptionalLong.empty(),
-                "")
+                "",
+                false)
             .encodeStatus());
   }
 }

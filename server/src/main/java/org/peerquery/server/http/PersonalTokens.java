@@ -1,16 +1,23 @@
 package org.peerquery.server.http;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.TextFiles;
@@ -19,6 +26,9 @@ import org.peerquery.security.Secrets;
 /**
  * The named query tokens of one peer. Only their digests are stored, and a change takes effect once
  * it is on disk. A token has 192 random bits, so its digest needs no salt. Thread-safe.
+ *
+ * <p>A second file lists the ids of the revoked tokens, so that other members can store them too.
+ * An id is the first 64 bits of the digest.
  */
 public final class PersonalTokens implements Authenticator {
   private static final int MAX_TOKEN_COUNT = 50_000;
@@ -35,15 +45,61 @@ public final class PersonalTokens implements Authenticator {
   private final Path file;
   private volatile Map<String, Holder> holdersByDigest;
 
+  private final Path revocationFile;
+  private final Set<Long> revokedIds = new LinkedHashSet<>();
+  private volatile boolean isSuspended;
+
   public PersonalTokens(Path file) {
     this.file = file;
-    holdersByDigest = Files.notExists(file) ? Map.of() : readFile(file);
+    revocationFile = file.resolveSibling("revoked-tokens");
+    if (Files.exists(revocationFile)) {
+      TextFiles.readText(revocationFile)
+          .lines()
+          .map(String::strip)
+          .filter(line -> line.matches("[0-9a-f]{16}"))
+          .forEach(line -> revokedIds.add(HexFormat.fromHexDigitsToLong(line)));
+    }
+    holdersByDigest = Files.notExists(file) ? Map.of() : omitRevoked(readFile(file), revokedIds);
   }
 
   @Override
   public Client authenticateToken(String token) {
+    // The flag is read first, since the revocations are applied before it is cleared.
+    boolean wasSuspended = isSuspended;
     Holder holder = holdersByDigest.get(computeDigest(token));
+    if (holder != null && wasSuspended) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "this peer has just started, and accepts personal tokens once a majority of the voters has reported the revoked ones; retry later");
+    }
     return holder == null ? Client.ANONYMOUS : holder.client();
+  }
+
+  /** While suspended, a stored token gets {@link ErrorCode#UNAVAILABLE}. */
+  public void setSuspended(boolean suspended) {
+    isSuspended = suspended;
+  }
+
+  /** Returns the ids of the revoked tokens, oldest first. */
+  public synchronized List<Long> listRevokedIds() {
+    return List.copyOf(revokedIds);
+  }
+
+  /**
+   * Revokes the tokens with {@code ids}, and returns their names. Their source keeps them, so they
+   * are only written with the next change.
+   */
+  public synchronized List<String> applyRevocations(Set<Long> ids) {
+    List<String> names = new ArrayList<>();
+    holdersByDigest.forEach(
+        (digest, holder) -> {
+          if (ids.contains(computeId(digest))) {
+            revokedIds.add(computeId(digest));
+            names.add(holder.name());
+          }
+        });
+    holdersByDigest = omitRevoked(holdersByDigest, ids);
+    return names;
   }
 
   public List<Holder> listHolders() {
@@ -85,6 +141,9 @@ public final class PersonalTokens implements Authenticator {
           ErrorCode.NOT_FOUND,
           "there is no token named '" + name + "'; 'peerquery peer token list' prints the names");
     }
+    holdersByDigest.keySet().stream()
+        .filter(digest -> !changed.containsKey(digest))
+        .forEach(digest -> revokedIds.add(computeId(digest)));
     saveHolders(changed);
   }
 
@@ -93,15 +152,36 @@ public final class PersonalTokens implements Authenticator {
     changed.forEach(
         (digest, holder) ->
             text.append(String.join("\t", holder.name(), holder.createdAt(), digest)).append('\n'));
+    if (!revokedIds.isEmpty()) {
+      writeFile(
+          revocationFile,
+          revokedIds.stream()
+              .map(id -> HexFormat.of().toHexDigits(id) + "\n")
+              .collect(Collectors.joining()));
+    }
+    writeFile(file, text.toString());
+    holdersByDigest = changed;
+  }
+
+  private static void writeFile(Path file, String text) {
     try {
-      Secrets.writeSecretFile(file, text.toString());
+      Secrets.writeSecretFile(file, text);
     } catch (IOException exception) {
       throw new PeerQueryException(
           ErrorCode.OUTCOME_UNKNOWN,
           "cannot write " + file + " (" + exception + "); repair that and repeat the request",
           exception);
     }
-    holdersByDigest = changed;
+  }
+
+  private static Map<String, Holder> omitRevoked(Map<String, Holder> holders, Set<Long> ids) {
+    Map<String, Holder> remaining = new HashMap<>(holders);
+    remaining.keySet().removeIf(digest -> ids.contains(computeId(digest)));
+    return remaining;
+  }
+
+  private static long computeId(String digest) {
+    return ByteBuffer.wrap(Base64.getUrlDecoder().decode(digest)).getLong();
   }
 
   private static Map<String, Holder> readFile(Path file) {

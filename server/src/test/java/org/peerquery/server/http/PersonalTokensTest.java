@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PersonalTokensTest {
   private final Path file;
@@ -39,7 +38,6 @@ class PersonalTokensTest {
   }
 
   @Test
-  @ExpectedToFail("only the state directory records a revocation, and a restore replaces it")
   void restoredBackupRevivesNoRevokedToken() throws IOException {
     String revoked = tokens.createToken("reader");
     byte[] backup = Files.readAllBytes(file);

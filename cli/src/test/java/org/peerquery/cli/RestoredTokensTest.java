@@ -1,0 +1,101 @@
+package org.peerquery.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.cli.CommandNetwork.checkSuccess;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose record of personal tokens is restored from before a revocation. */
+class RestoredTokensTest {
+  private CommandNetwork network;
+
+  @BeforeEach
+  void createNetwork(@TempDir Path directory) throws IOException {
+    network = new CommandNetwork(directory);
+    network.createNetwork("bonn");
+    network.createCatalog("gotha");
+    checkSuccess(
+        network.createState(
+            "gotha", "join " + network.invitePeer("bonn", "gotha") + " --host 127.0.0.1"));
+    network.startPeer("gotha");
+    network.waitUntilReady("gotha");
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gotha", "bonn"})
+  void restoredMemberAcceptsOnlyTheTokensThatWereNotRevoked(String peer) throws IOException {
+    String other = peer.equals("bonn") ? "gotha" : "bonn";
+    String kept = createToken(peer, "kept");
+    String revoked = createToken(peer, "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile(peer));
+    assertThat(checkSuccess(network.callPeer(peer, "peer token revoke revoked")).err()).isEmpty();
+    network.killPeer(other);
+    restoreTokens(peer, backup);
+    network.waitUntilPhase(peer, "waiting_for_registry");
+    for (String token : List.of(kept, revoked)) {
+      assertThat(listMembers(peer, token).err()).contains("accepts personal tokens once");
+    }
+
+    network.startPeer(other);
+    network.waitUntilReady(peer);
+    checkSuccess(listMembers(peer, kept));
+    assertThat(listMembers(peer, revoked).err()).contains("token");
+    assertThat(network.callPeer(peer, "peer token list").out())
+        .contains("kept")
+        .doesNotContain("revoked");
+    checkSuccess(listMembers(peer, createToken(peer, "revoked")));
+  }
+
+  @Test
+  void revocationWithoutTheVoterTakesEffectAndReachesItLater() throws IOException {
+    String revoked = createToken("gotha", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
+    network.killPeer("bonn");
+    assertThat(checkSuccess(network.callPeer("gotha", "peer token revoke revoked")).err())
+        .contains("too few voters have stored that");
+    network.killPeer("gotha");
+    network.startPeer("gotha");
+    network.startPeer("bonn");
+    waitUntil(
+        "bonn has stored the revocation",
+        () -> Files.exists(network.resolveFile("bonn", "state/registry/revocations/gotha")));
+    restoreTokens("gotha", backup);
+    network.waitUntilReady("gotha");
+    assertThat(listMembers("gotha", revoked).err()).contains("token");
+    assertThat(network.readLog("gotha")).contains("[revoked] stay revoked");
+  }
+
+  private String createToken(String peer, String name) throws IOException {
+    return checkSuccess(network.callPeer(peer, "peer token create " + name)).out().strip();
+  }
+
+  private CommandResult listMembers(String peer, String token) {
+    return CommandNetwork.runWords("peer list --url=" + network.getUrl(peer) + " --token=" + token);
+  }
+
+  private void restoreTokens(String peer, byte[] backup) throws IOException {
+    network.killPeer(peer);
+    Files.write(resolveTokenFile(peer), backup);
+    Files.deleteIfExists(network.resolveFile(peer, "state/revoked-tokens"));
+    network.startPeer(peer);
+  }
+
+  private Path resolveTokenFile(String peer) {
+    return network.resolveFile(peer, "state/personal-tokens.tsv");
+  }
+}
