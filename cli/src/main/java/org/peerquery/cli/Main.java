@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import org.peerquery.cli.mapping.MappingCommand;
@@ -54,6 +55,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // In some locales, %d gives digits that are invalid in SQL.
+    Locale.setDefault(Locale.US);
     // Otherwise picocli searches every jar file for Groovy, and creates unused converters.
     System.setProperty("picocli.disable.closures", "true");
     System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");

@@ -2,6 +2,7 @@ package org.peerquery.server;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.DispatchMode;
@@ -23,6 +24,8 @@ public final class PeerMain {
 
   /** Takes the state directory and the path of peer.yaml, and runs until a signal ends the JVM. */
   public static void main(String[] arguments) throws InterruptedException {
+    // In some locales, %d gives digits that are invalid in SQL.
+    Locale.setDefault(Locale.US);
     ProcessSupervisor supervisor = ProcessSupervisor.installHandlers();
     try {
       Peer peer =
