@@ -399,6 +399,63 @@ class SqliteKeysTest {
   }
 
   @Test
+  @ExpectedToFail("without an index, the lookup of each row's parent would scan that table")
+  void joinsAParentWithoutAnIndex() throws Exception {
+    String sql =
+        """
+        CREATE TABLE child (name TEXT, code TEXT); CREATE TABLE parent (name TEXT, code TEXT COLLATE NOCASE);
+        INSERT INTO child VALUES ('a', 'STA'); INSERT INTO parent VALUES ('p', 'StA')
+        """;
+    assertJoinedRows(
+        createCatalog(directory, sql, "tables: all\nreferences: {child.code: parent.code}"),
+        "[a, p, StA]");
+  }
+
+  @Test
+  @ExpectedToFail("without an index that starts with fonds, each row follows only its own parent")
+  void joinsAHierarchyWhoseTextColumnStartsNoIndex() throws Exception {
+    String sql =
+        """
+        CREATE TABLE u (fonds TEXT COLLATE NOCASE, num INT, parent_num INT, PRIMARY KEY (num, fonds),
+          FOREIGN KEY (parent_num, fonds) REFERENCES u (num, fonds));
+        INSERT INTO u VALUES ('StA', 1, NULL), ('STA', 2, 1), ('STA', 3, 2)
+        """;
+    assertThat(scanRows(createCatalog(directory, sql, "tables: all"), 0))
+        .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
+  }
+
+  private void assertJoinsBothParents(String secondType, String config) throws Exception {
+    String sql =
+        """
+        CREATE TABLE a (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO a VALUES ('StA');
+        CREATE TABLE b (code %s PRIMARY KEY); INSERT INTO b VALUES ('STA');
+        CREATE TABLE c (code TEXT REFERENCES a REFERENCES b); INSERT INTO c VALUES ('STA')
+        """
+            .formatted(secondType);
+    Catalog catalog = createCatalog(directory, sql, config);
+    assertThat(scanRows(catalog, 2))
+        .isEqualTo(scanRows(catalog, 0))
+        .isEqualTo(scanRows(catalog, 1));
+  }
+
+  @Test
+  void joinsTwoParentsOfOneCollation() throws Exception {
+    assertJoinsBothParents("TEXT COLLATE NOCASE", "tables: all");
+  }
+
+  @Test
+  @ExpectedToFail("a column follows only its first parent if their collations differ")
+  void joinsTwoParentsOfDifferentCollations() throws Exception {
+    assertJoinsBothParents("TEXT", "tables: all");
+  }
+
+  @Test
+  @ExpectedToFail("a column follows only its first parent if a view replaces one")
+  void joinsTwoParentsIfAViewReplacesOne() throws Exception {
+    assertJoinsBothParents("TEXT COLLATE NOCASE", "tables: [a, c]\nviews: {b: SELECT * FROM b}");
+  }
+
+  @Test
   void followsTheForeignKeyWhoseParentIsPublished() throws Exception {
     String sql =
         """
