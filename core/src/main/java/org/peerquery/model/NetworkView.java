@@ -8,10 +8,20 @@ import java.util.Map;
  * rows. Immutable.
  *
  * @param unreadablePeers the peers of {@code graph} whose rows must not be read, with the reason
+ * @param departureVersions for each name, the last retained version in which its member was removed
  */
 public record NetworkView(
-    MappingGraph graph, Manifests manifests, Map<String, UnreachedReason> unreadablePeers) {
+    MappingGraph graph,
+    Manifests manifests,
+    Map<String, UnreachedReason> unreadablePeers,
+    Map<String, Long> departureVersions) {
+  public NetworkView(
+      MappingGraph graph, Manifests manifests, Map<String, UnreachedReason> unreadablePeers) {
+    this(graph, manifests, unreadablePeers, Map.of());
+  }
+
   public NetworkView {
+    departureVersions = Map.copyOf(departureVersions);
     unreadablePeers = Map.copyOf(unreadablePeers);
   }
 
@@ -25,6 +35,10 @@ public record NetworkView(
       }
     }
     return new NetworkView(graph, manifests, reasons);
+  }
+
+  public NetworkView withDepartures(Map<String, Long> versions) {
+    return new NetworkView(graph, manifests, unreadablePeers, versions);
   }
 
   public Versions getVersions() {
@@ -43,7 +57,10 @@ public record NetworkView(
         .forEach(
             (peer, layout) -> {
               Layout currentLayout = graph.layouts().get(peer);
-              if (currentLayout == null) {
+              // Another member may have joined under the name since.
+              if (currentLayout == null
+                  || earlierGraph.departedPeers().contains(peer)
+                  || departureVersions.getOrDefault(peer, 0L) > earlierGraph.version()) {
                 reasons.put(peer, UnreachedReason.UNREACHABLE);
               } else if (manifests.findSnapshotManifest(peer) != null
                   && !currentLayout.equals(layout)

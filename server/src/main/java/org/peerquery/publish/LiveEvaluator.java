@@ -1,6 +1,7 @@
 package org.peerquery.publish;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,18 @@ import org.peerquery.storage.summary.DataSummary;
 public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
   private final Supplier<DatabaseEvaluator> factory;
   private volatile @Nullable DatabaseEvaluator evaluator;
+  private volatile BooleanSupplier isMember = () -> true;
 
   public LiveEvaluator(Supplier<DatabaseEvaluator> factory) {
     this.factory = factory;
+  }
+
+  /**
+   * Fails all subqueries while {@code check} returns false. A relay with an older directory can ask
+   * this process in place of a member that has joined under its name.
+   */
+  public void setMembershipCheck(BooleanSupplier check) {
+    isMember = check;
   }
 
   public synchronized DatabaseEvaluator openDatabase() {
@@ -33,7 +43,7 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     DatabaseEvaluator current = evaluator;
-    if (current != null) {
+    if (current != null && isMember.getAsBoolean()) {
       current.submitBatch(tasks, listener);
     } else {
       listener.accept(Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
@@ -43,7 +53,7 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     DatabaseEvaluator current = evaluator;
-    if (current != null) {
+    if (current != null && isMember.getAsBoolean()) {
       current.findCurrentSummary(listener);
     } else {
       listener.accept(null);

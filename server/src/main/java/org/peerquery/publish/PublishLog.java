@@ -28,6 +28,7 @@ final class PublishLog {
   private final int configHash;
   private final SnapshotProto.PublishLog.Views views;
   private boolean isStored;
+  private boolean hasCommittedSnapshot;
   private List<SnapshotProto.PublishLog.Request> requests = List.of();
 
   /** A damaged file reads as empty, which suspends the refresh as a lost disk does. */
@@ -39,8 +40,9 @@ final class PublishLog {
       try {
         for (byte[] record :
             RecordFile.decodeFile(Files.readAllBytes(file), file.toString()).records()) {
-          requests =
-              Messages.parseMessage(SnapshotProto.PublishLog.parser(), record).getRequestsList();
+          var stored = Messages.parseMessage(SnapshotProto.PublishLog.parser(), record);
+          requests = stored.getRequestsList();
+          hasCommittedSnapshot = stored.getHasCommittedSnapshot();
         }
         isStored = true;
       } catch (PeerQueryException e) {
@@ -52,6 +54,21 @@ final class PublishLog {
   /** Returns whether this state directory last ran as a live member. A lost disk gives false. */
   boolean wasLive() {
     return isStored && getLastSnapshotId() == 0;
+  }
+
+  /** Returns whether the last manifest that was recorded for this member had a snapshot. */
+  boolean hasCommittedSnapshot() {
+    return hasCommittedSnapshot;
+  }
+
+  /** If the write fails, the value still applies, and is stored with the next request. */
+  void recordCommittedSnapshot(boolean hasSnapshot) throws IOException {
+    if (hasCommittedSnapshot != hasSnapshot) {
+      hasCommittedSnapshot = hasSnapshot;
+      if (!requests.isEmpty()) {
+        saveRequests(requests);
+      }
+    }
   }
 
   /** Records that this member has no manifest, and so is live. */
@@ -158,7 +175,11 @@ final class PublishLog {
 
   private void saveRequests(List<SnapshotProto.PublishLog.Request> saved) throws IOException {
     byte[] record =
-        SnapshotProto.PublishLog.newBuilder().addAllRequests(saved).build().toByteArray();
+        SnapshotProto.PublishLog.newBuilder()
+            .addAllRequests(saved)
+            .setHasCommittedSnapshot(hasCommittedSnapshot)
+            .build()
+            .toByteArray();
     DurableFiles.replaceFile(
         file, RecordFile.encodeFile(saved.isEmpty() ? List.of() : List.of(record)));
     requests = saved;

@@ -74,6 +74,9 @@ public final class Publisher implements AutoCloseable {
   private static final String RECOVERED_MESSAGE =
       "the registry was recovered, and cannot show whether this member was restored from a backup, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
 
+  private static final String LOST_SWITCH_MESSAGE =
+      "the registry was recovered from before this member's first snapshot, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
+
   private static final String EQUAL_ROWS_MESSAGE =
       "the snapshot may hold equal rows without a key only once, so counts and records of such tables list this member as unreached. Run `peerquery peer publish`";
 
@@ -294,6 +297,7 @@ public final class Publisher implements AutoCloseable {
   private Duration runDueWork() {
     Manifest manifest = registry.getLocalManifests().byMember().get(name);
     boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
+    recordMode(manifest);
     if (needsDatabase(manifest)) {
       live.openDatabase();
     } else {
@@ -353,10 +357,33 @@ public final class Publisher implements AutoCloseable {
     return Duration.ZERO;
   }
 
+  /** Returns whether {@code peer recover} has returned to a time at which this member was live. */
+  private boolean isSwitchLost(@Nullable Manifest manifest) {
+    return publishesSnapshots
+        && log.hasCommittedSnapshot()
+        && (manifest == null || (!manifest.hasSnapshot() && manifest.requestId() != 0))
+        && registry.getLocalManifests().dataVersion() >= Manifests.RECOVERY_GAP;
+  }
+
+  private void recordMode(@Nullable Manifest manifest) {
+    try {
+      if (!isSwitchLost(manifest)) {
+        log.recordCommittedSnapshot(manifest != null && manifest.hasSnapshot());
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Updating the record of publishes failed: {}", e.toString());
+    }
+  }
+
   /** Returns why only a command may replace {@code manifest}, or null if a refresh may. */
   private @Nullable String findSuspension(@Nullable Manifest manifest) {
     if (!log.knowsManifest(manifest)) {
       return SUSPENDED_MESSAGE;
+    }
+    if (isSwitchLost(manifest)) {
+      return isDiskVerified && catalog.getConfig().publishing().refreshInterval() != null
+          ? null
+          : LOST_SWITCH_MESSAGE;
     }
     // The recovered log can come from the same backup as this disk.
     return manifest != null && manifest.isSuspended() && !isDiskVerified ? RECOVERED_MESSAGE : null;
@@ -679,6 +706,9 @@ public final class Publisher implements AutoCloseable {
 
   /** Returns whether a query can find this member live, now or once a sent manifest commits. */
   private boolean needsDatabase(@Nullable Manifest manifest) {
+    if (isSwitchLost(manifest)) {
+      return false;
+    }
     if (manifest == null) {
       return true;
     }

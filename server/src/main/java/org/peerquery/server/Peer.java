@@ -157,6 +157,7 @@ public final class Peer implements AutoCloseable {
       publisher =
           new RegistryPublisher(registry, settings, addressKeeper, layoutSource, eventLoops.next());
 
+      evaluator.setMembershipCheck(() -> !isRemoved());
       HttpCounters httpCounters = new HttpCounters();
       HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
       QueryRoutes.addRoutes(routes, settings.name(), router);
@@ -253,11 +254,15 @@ public final class Peer implements AutoCloseable {
     }
   }
 
-  public PeerPhase getPhase() {
-    if (hasLeft
+  private boolean isRemoved() {
+    return hasLeft
         || registry.isLockedOut()
         || publisher.isRefused()
-        || members.findMember(settings.name()) == null) {
+        || members.findMember(settings.name()) == null;
+  }
+
+  public PeerPhase getPhase() {
+    if (isRemoved()) {
       return PeerPhase.NOT_MEMBER;
     }
     if (phase != PeerPhase.READY) {

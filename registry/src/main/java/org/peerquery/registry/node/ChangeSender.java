@@ -53,6 +53,9 @@ final class ChangeSender {
 
   private volatile @Nullable Member lastLeader;
 
+  /** Until it expires, a change checks for a majority at once, so that queued ones fail quickly. */
+  private volatile Deadline knownOutage = Deadline.afterMillis(0);
+
   private record RunningChange(Set<Change.Key> keys, CompletableFuture<Boolean> completion) {}
 
   /**
@@ -100,7 +103,8 @@ final class ChangeSender {
       CompletableFuture<?> predecessors,
       Deadline deadline) {
     long requestId = new SecureRandom().nextLong();
-    Deadline checkDeadline = Deadline.afterMillis(OUTAGE_CHECK_MILLIS);
+    Deadline checkDeadline =
+        Deadline.afterMillis(knownOutage.isExpired() ? OUTAGE_CHECK_MILLIS : 0);
     CompletableFuture<?> check = CompletableFuture.completedFuture(true);
     int voterIndex = Math.floorMod(transport.getLocalName().hashCode(), Short.MAX_VALUE);
     Member leader = lastLeader;
@@ -112,6 +116,7 @@ final class ChangeSender {
         retryMillis = Math.clamp(2 * retryMillis, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       if (check.isCompletedExceptionally()) {
         reason = String.valueOf(Tasks.convertFailure(check.exceptionNow()).getMessage());
+        knownOutage = Deadline.afterMillis(OUTAGE_CHECK_MILLIS);
         break;
       } else if (check.isDone() && checkDeadline.isExpired()) {
         check = quorumCheck.apply(deadline);

@@ -263,10 +263,14 @@ final class GraphFollower implements AutoCloseable {
     if (latest == null || current.getVersions().isNewerThan(latest.getVersions())) {
       latest =
           NetworkView.createView(
-              latest == null || hasNewGraph
-                  ? compileGraph(current, current.getVersion())
-                  : latest.graph(),
-              current.getManifests());
+                  latest == null || hasNewGraph
+                      ? compileGraph(current, current.getVersion())
+                      : latest.graph(),
+                  current.getManifests())
+              .withDepartures(
+                  latest == null || hasNewGraph
+                      ? current.listDepartureVersions()
+                      : latest.departureVersions());
       latestView = latest;
     }
     completeRequests(current, latest);

@@ -297,6 +297,17 @@ public final class RegistryState {
     return findMember(peer) == null && findLayout(peer) != null;
   }
 
+  /** Returns, by name, the last retained version in which a member left or was expelled. */
+  public Map<String, Long> listDepartureVersions() {
+    Map<String, Long> versions = new HashMap<>();
+    for (Revision revision : revisions) {
+      if (revision.change() instanceof Change.MemberChange change && change.member() == null) {
+        versions.put(change.name(), revision.version());
+      }
+    }
+    return versions;
+  }
+
   /** Lists the peers and mappings in force at {@code atVersion}. */
   public NetworkListing listNetwork(long atVersion) {
     Set<String> members = new HashSet<>();

@@ -137,7 +137,10 @@ public final class InitialLog {
     }
     revisions.sort(Comparator.comparingLong(Revision::version));
     // A multiple of the snapshot interval keeps MicroRaft's next compaction within its log.
-    long index = (image.getLastPosition().index() / RESTART_GAP + 1) * RESTART_GAP + gap;
+    // Each recovery adds twice its gap to the index, so this one passes the configurations of the
+    // earlier ones that gap covers. Running members follow only a configuration with a higher
+    // index.
+    long index = image.getLastPosition().index() / RESTART_GAP * RESTART_GAP + 2L * gap;
     return new InitialLog(
         RegistryState.createInitial(version, revisions).suspendManifests(state.getManifests(), gap),
         index,

@@ -10,15 +10,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
+import org.peerquery.model.NetworkView;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RecordFile;
@@ -105,6 +112,63 @@ class RestoredDiskTest {
     long recoveredVersion = network.recoverNetwork("voter", true);
     assertThat(recoveredVersion).isGreaterThan(version);
     assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void runningMemberFollowsARecoveryFromABackupBeforeTwoOthers() throws IOException {
+    for (int recoveryIndex = 0; recoveryIndex < 2; recoveryIndex++) {
+      network.stopNodes("voter");
+      network.recoverNetwork("voter", true);
+      network.startNodes("voter").awaitConfirmation("jena");
+    }
+    network.startNodes("bonn").awaitConfirmation("bonn");
+    network.getNode("voter").setRole("bonn", Role.VOTER, true, createDeadline()).join();
+    network.awaitConfirmation("jena");
+    network.stopNodes("voter bonn");
+    network.restoreState("voter");
+    long recoveredVersion = network.recoverNetwork("voter", true);
+    assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void earlierVersionDoesNotReadTheSuccessorOfADepartedMember() throws IOException {
+    RegistryNode voter = network.getNode("voter");
+    long memberVersion = network.confirmVersion("voter");
+    long linkVersion =
+        voter.removePeer("bonn", RemovalMode.KEEP, createDeadline()).join().version();
+    Files.move(network.resolveState("bonn"), directory.resolve("departed"));
+    long joinVersion =
+        network.joinPeer(
+            voter.invitePeer("bonn", false, List.of(), createDeadline()).join(),
+            Identity.generateIdentity("bonn"));
+    NetworkView current = voter.getCurrentView(createDeadline()).join();
+    for (long version : List.of(memberVersion, linkVersion, joinVersion)) {
+      assertThat(
+              current
+                  .replaceGraph(voter.getGraph(version, createDeadline()).join())
+                  .unreadablePeers())
+          .isEqualTo(
+              version == joinVersion ? Map.of() : Map.of("bonn", UnreachedReason.UNREACHABLE));
+    }
+  }
+
+  @Test
+  void manyChangesWithoutAMajorityFailInLessThanTheSumOfTheirWaits() throws IOException {
+    network.stopNodes("voter");
+    // The changes run 16 at a time, so a wait of 2 s for a leader in each would take 40 s.
+    List<? extends CompletableFuture<?>> changes =
+        IntStream.range(0, 320)
+            .mapToObj(
+                index ->
+                    network
+                        .getNode("jena")
+                        .deleteMapping("m" + index, RegistryNetwork.NO_VERSION, createDeadline()))
+            .toList();
+    assertThat(
+            Tasks.awaitCompletion(
+                CompletableFuture.allOf(changes.toArray(CompletableFuture<?>[]::new)), 25_000))
+        .isTrue();
+    changes.forEach(change -> RegistryNetwork.assertFails(change, ErrorCode.UNAVAILABLE));
   }
 
   @Test
