@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -643,6 +644,12 @@ class PostgresServerTest {
   @Test
   void booleanCastToTextIsAWord() throws SQLException {
     assertThat(readCell("SELECT (1 < 2)::text")).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail("the translator resolves no names, and SQLite casts a boolean as an integer")
+  void booleanColumnCastToTextIsAWord() throws SQLException {
+    assertThat(readCell("SELECT is_less::text FROM (SELECT 1 < 2 AS is_less) t")).isEqualTo("true");
   }
 
   private Socket openRawSession() throws IOException {
