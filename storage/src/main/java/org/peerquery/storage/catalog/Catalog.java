@@ -61,8 +61,8 @@ public final class Catalog {
 
   private volatile @Nullable CodeRowCheck lastCheck;
 
-  /** The id of the last state in which the query of a key check found no row, by that query. */
-  private final Map<String, Long> stateIdsByKeyCheckSql = new ConcurrentHashMap<>();
+  /** The id of the last state in which a key check passed, by its queries. */
+  private final Map<List<String>, Long> stateIdsByKeyCheckSqls = new ConcurrentHashMap<>();
 
   /** Whether a key check has failed since {@code schema} was built. */
   private volatile boolean hasFailedKeyCheck;
@@ -245,14 +245,14 @@ public final class Catalog {
         continue;
       }
       long stateId = session.findStableStateId(check.table());
-      if (stateId != 0 && stateIdsByKeyCheckSql.getOrDefault(check.sql(), 0L) == stateId) {
+      if (stateId != 0 && stateIdsByKeyCheckSqls.getOrDefault(check.sqls(), 0L) == stateId) {
         continue;
       }
-      if (!session.passesKeyCheck(check.sql())) {
+      if (!session.passesKeyCheck(check.sqls())) {
         hasFailedKeyCheck = true;
         return false;
       }
-      stateIdsByKeyCheckSql.put(check.sql(), stateId);
+      stateIdsByKeyCheckSqls.put(check.sqls(), stateId);
     }
     return true;
   }

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.connector.ProbeMethod;
@@ -90,17 +90,17 @@ public final class ColumnPublisher {
   }
 
   /**
-   * Returns a query that finds a row if two primary keys of the published {@code table} read alike
-   * in their parents' spelling, or null if none can. It looks up each row's parent only if some
-   * value is respelled.
+   * Returns the queries of the {@link Schema.KeyCheck} for two primary keys of the published {@code
+   * table} that read alike in their parents' spelling, or none if no two can. The first finds a
+   * respelled value. Only the second looks up each row's parent.
    */
-  @Nullable String formatCollisionSearch(StoredTable table) throws SQLException {
+  List<String> formatCollisionSearches(StoredTable table) throws SQLException {
     List<TableColumn> keyColumns =
         table.listColumns().stream()
             .filter(column -> table.primaryKey().contains(column.column().name()))
             .toList();
     if (keyColumns.stream().noneMatch(collidingColumns::contains)) {
-      return null;
+      return List.of();
     }
     List<String> aliases = new ArrayList<>();
     StringJoiner values = new StringJoiner(", ");
@@ -113,26 +113,28 @@ public final class ColumnPublisher {
         conditions.add(formatRespellingCondition(column, readSql));
       }
     }
-    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s) AS peerquery_parts GROUP BY %s HAVING count(*) > 1 LIMIT 1"
-        .formatted(values, table.fromSql(), conditions, String.join(", ", aliases));
+    return List.of(
+        "SELECT 1 FROM (SELECT 1) AS one_row WHERE " + conditions,
+        "SELECT 1 FROM (SELECT %s FROM %s) AS peerquery_parts GROUP BY %s HAVING count(*) > 1 LIMIT 1"
+            .formatted(values, table.fromSql(), String.join(", ", aliases)));
   }
 
   /**
    * Returns the condition that {@code readSql} differs from the stored {@code column} in any row.
    */
   private String formatRespellingCondition(TableColumn column, String readSql) throws SQLException {
-    return "(SELECT 1 FROM (SELECT DISTINCT %s, %s AS peerquery_stored FROM %s) AS peerquery_values WHERE peerquery_stored <> %s LIMIT 1) = 1"
-        .formatted(
-            settings.listForeignKeys(column).isEmpty()
-                ? reader.quoteIdentifier(column.column().name())
-                : settings.listForeignKeys(column).stream()
-                    .flatMap(List::stream)
-                    .map(part -> reader.quoteIdentifier(part.child().column().name()))
-                    .distinct()
-                    .collect(Collectors.joining(", ")),
-            reader.formatExactText(publishStoredSpelling(column).stored().readSql()),
-            column.table().fromSql(),
-            readSql);
+    String storedSql = reader.formatExactText(publishStoredSpelling(column).stored().readSql());
+    Set<String> operands =
+        new LinkedHashSet<>(List.of(reader.quoteIdentifier(column.column().name())));
+    for (List<Settings.KeyPart> parts : settings.listForeignKeys(column)) {
+      parts.forEach(part -> operands.add(reader.quoteIdentifier(part.child().column().name())));
+    }
+    if (reader.findCollation(column, column) != null) {
+      // DISTINCT would keep only one of the spellings that the column's own collation equates.
+      operands.add(storedSql + " AS peerquery_stored");
+    }
+    return "(SELECT 1 FROM (SELECT DISTINCT %s FROM %s) AS peerquery_values WHERE %s <> %s LIMIT 1) = 1"
+        .formatted(String.join(", ", operands), column.table().fromSql(), storedSql, readSql);
   }
 
   private PublishedColumn publishColumn(TableColumn column) throws SQLException {

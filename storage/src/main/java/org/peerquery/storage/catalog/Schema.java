@@ -28,8 +28,11 @@ public record Schema(
           List.of(),
           new Omissions(AcceptedLayout.EMPTY, List.of(), List.of()));
 
-  /** The primary key of {@code table} is unique as published while {@code sql} finds no row. */
-  public record KeyCheck(PublishedTable table, String sql) {}
+  /**
+   * The primary key of {@code table} is unique as published if one of {@code sqls} finds no row.
+   * The cheapest is first.
+   */
+  public record KeyCheck(PublishedTable table, List<String> sqls) {}
 
   /**
    * What {@code peer.yaml} covers and the layout lacks.

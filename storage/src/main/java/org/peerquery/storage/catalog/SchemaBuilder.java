@@ -211,17 +211,17 @@ final class SchemaBuilder {
     if (reader.hasInheritingTables(table)) {
       return List.of();
     }
-    String collisionSql = publisher.formatCollisionSearch(table);
-    if (collisionSql != null) {
-      if (!reader.passesKeyCheck(collisionSql)) {
+    List<String> collisionSqls = publisher.formatCollisionSearches(table);
+    if (!collisionSqls.isEmpty()) {
+      if (!reader.passesKeyCheck(collisionSqls)) {
         return List.of();
       }
-      keyChecks.add(new Schema.KeyCheck(publishedTable, collisionSql));
+      keyChecks.add(new Schema.KeyCheck(publishedTable, collisionSqls));
     }
     for (TableColumn column : convertedColumns) {
       String sql = reader.formatKeyCheck(column);
       if (sql != null) {
-        keyChecks.add(new Schema.KeyCheck(publishedTable, sql));
+        keyChecks.add(new Schema.KeyCheck(publishedTable, List.of(sql)));
       }
     }
     return table.primaryKey();

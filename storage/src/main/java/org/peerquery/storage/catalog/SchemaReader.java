@@ -141,8 +141,10 @@ public interface SchemaReader {
     return null;
   }
 
-  /** Returns whether {@code sql}, the query of a {@link Schema.KeyCheck}, finds no row. */
-  boolean passesKeyCheck(String sql) throws SQLException;
+  /**
+   * Returns whether one of {@code sqls}, the queries of a {@link Schema.KeyCheck}, finds no row.
+   */
+  boolean passesKeyCheck(List<String> sqls) throws SQLException;
 
   /** Returns whether row-level security filters the rows that the database user reads. */
   default boolean hasRowSecurity(String name) throws SQLException {

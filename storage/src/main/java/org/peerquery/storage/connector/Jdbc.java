@@ -84,4 +84,15 @@ public final class Jdbc {
       LoggerFactory.getLogger(Jdbc.class).debug("Closing a database connection failed", e);
     }
   }
+
+  /** Runs {@code sqls} until one finds no row, and returns whether one did. */
+  public static boolean hasEmptyResult(Connection connection, List<String> sqls)
+      throws SQLException {
+    for (String sql : sqls) {
+      if (queryRows(connection, sql).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

@@ -131,10 +131,10 @@ public interface Session extends AutoCloseable {
 
   /**
    * Runs {@link SchemaReader#passesKeyCheck} on the open snapshot. Requires that the table of
-   * {@code sql} is prepared, and that no cursor is open.
+   * {@code sqls} is prepared, and that no cursor is open.
    */
-  default boolean passesKeyCheck(String sql) throws SQLException {
-    return createSchemaReader().passesKeyCheck(sql);
+  default boolean passesKeyCheck(List<String> sqls) throws SQLException {
+    return createSchemaReader().passesKeyCheck(sqls);
   }
 
   /** Several cursors can be open at once. All must be closed before {@link #endSnapshot}. */

@@ -162,8 +162,8 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
-  public boolean passesKeyCheck(String sql) throws SQLException {
-    return Jdbc.queryRows(connection, sql).isEmpty();
+  public boolean passesKeyCheck(List<String> sqls) throws SQLException {
+    return Jdbc.hasEmptyResult(connection, sqls);
   }
 
   @Override

@@ -250,9 +250,9 @@ public final class ServerSession implements Session {
 
   /** A schema reader would replace the transaction. */
   @Override
-  public boolean passesKeyCheck(String sql) throws SQLException {
+  public boolean passesKeyCheck(List<String> sqls) throws SQLException {
     hasUnvalidatedRows = true;
-    return Jdbc.queryRows(getConnection(), sql).isEmpty();
+    return Jdbc.hasEmptyResult(getConnection(), sqls);
   }
 
   @Override

@@ -160,7 +160,9 @@ final class SqliteSchemaReader implements SchemaReader {
   @Override
   public boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
     String sql = formatKeyCheck(column);
-    return sql != null ? !passesKeyCheck(sql) : SchemaReader.super.holdsNoncanonicalText(column);
+    return sql != null
+        ? !passesKeyCheck(List.of(sql))
+        : SchemaReader.super.holdsNoncanonicalText(column);
   }
 
   /**
@@ -182,8 +184,8 @@ final class SqliteSchemaReader implements SchemaReader {
   }
 
   @Override
-  public boolean passesKeyCheck(String sql) throws SQLException {
-    return Jdbc.queryRows(connection, sql).isEmpty();
+  public boolean passesKeyCheck(List<String> sqls) throws SQLException {
+    return Jdbc.hasEmptyResult(connection, sqls);
   }
 
   /** A column with text affinity is probed by ranges of text, which hold no blob. */
