@@ -9,3 +9,4 @@
 - **Cost:** Not timed.
 
 Over HTTPS the path is unknown before the handshake, whose cost is what the limit saves. Such a probe is still closed like any new connection, unless it keeps its connection open.
+`HttpServerTest.backlogOfTlsConnectionsClosesNoReadinessProbe` is expected to fail, and passes without its load. A quota by source address was not tried: it would not help a probe from the host of the clients or their proxy.

@@ -65,6 +65,11 @@ public final class QueryBudget {
     return coordinator.getRemainingMillis() >= Math.min(MIN_EXECUTION_MILLIS, timeoutMillis / 5);
   }
 
+  /** Returns whether a delay has left a query under three fifths of {@code timeoutMillis}. */
+  public static boolean isDelayed(Deadline coordinator, long timeoutMillis) {
+    return coordinator.getRemainingMillis() < 3 * timeoutMillis / 5;
+  }
+
   /** Returns how long a query may wait for one permit before it is refused. */
   public static long computeQueueMillis(Deadline coordinator) {
     return coordinator.getRemainingMillis() / 3;

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -96,12 +97,14 @@ final class QueryPipeline {
         return ExplanationWriter.writeExplanation(graph, query, plan, warnings);
       }
       boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
+      boolean isDelayed = QueryBudget.isDelayed(deadline, call.body().timeoutMillis());
       String client = Askers.formatAsker(asker, call.request().clientId());
       Answer answer = executor.executeQuery(view, client, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       boolean hasTimeout = answer.unreached().containsValue(UnreachedReason.TIMEOUT);
       boolean hasIncompletePlan = answer.unreached().containsValue(UnreachedReason.REWRITING_LIMIT);
-      if (deadline.isExpired() ? hasTimeout || hasIncompletePlan : hasTimeout && !startsInTime) {
+      boolean hasLateStart = !startsInTime || (isDelayed && haveMostPeersTimedOut(answer));
+      if (deadline.isExpired() ? hasTimeout || hasIncompletePlan : hasTimeout && hasLateStart) {
         // A partial answer would report healthy peers for a late start or a pause of this process.
         throw new PeerQueryException(
             ErrorCode.DEADLINE_EXCEEDED,
@@ -147,6 +150,12 @@ final class QueryPipeline {
           "internal error; the coordinator's log has the details under query " + call.formatId(),
           e);
     }
+  }
+
+  /** Fewer timeouts may be stalled peers, which must cost only their own rows. */
+  private static boolean haveMostPeersTimedOut(Answer answer) {
+    return 2 * Collections.frequency(answer.unreached().values(), UnreachedReason.TIMEOUT)
+        > Math.max(2, answer.coverage().getPeers().size());
   }
 
   private static void checkTracedRow(QueryCall call, Query query) {

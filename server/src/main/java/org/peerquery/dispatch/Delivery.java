@@ -33,6 +33,9 @@ final class Delivery {
       Function<String, CallChannel> channelSupplier,
       Set<String> silentRelays) {}
 
+  /** While too many relays are silent for a hedge, they are counted again at this interval. */
+  private static final long HEDGE_RETRY_MILLIS = 100;
+
   private final Context context;
   private final NettyTransport transport;
   private final RequestHeader header;
@@ -72,12 +75,14 @@ final class Delivery {
   void startCalls(BitSet excludedRelays, long hedgeDelayMillis) {
     sendGroups(IntStream.range(0, targets.size()).toArray(), excludedRelays);
     if (hedgeDelayMillis > 0 && !relayCalls.isEmpty()) {
-      Future<?> timer =
-          transport
-              .getEventLoop()
-              .schedule(this::hedgeCalls, hedgeDelayMillis, TimeUnit.MILLISECONDS);
-      cancellations.add(() -> timer.cancel(false));
+      scheduleHedge(hedgeDelayMillis);
     }
+  }
+
+  private void scheduleHedge(long delayMillis) {
+    Future<?> timer =
+        transport.getEventLoop().schedule(this::hedgeCalls, delayMillis, TimeUnit.MILLISECONDS);
+    addCancellation(() -> timer.cancel(false));
   }
 
   void cancelCalls() {
@@ -98,6 +103,8 @@ final class Delivery {
         context.silentRelays.add(routes.getRelays().get(call.relay));
         call.failOver();
       }
+    } else if (!header.deadline().isExpired()) {
+      scheduleHedge(HEDGE_RETRY_MILLIS);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,9 +18,9 @@ import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
 
 /**
- * Chooses the relays for each {@link Delivery}. It avoids those that are down, slow or recovering,
- * and the far ones for calls that are not batched. It takes a detour to a peer that its relay
- * cannot reach. Without relays the calls are direct. Confined to the event loop.
+ * Chooses the relays for each {@link Delivery}. It avoids those that are down, silent, slow or
+ * recovering, and the far ones for calls that are not batched. It takes a detour to a peer that its
+ * relay cannot reach. Without relays the calls are direct. Confined to the event loop.
  */
 final class TargetRouter {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
@@ -71,15 +72,14 @@ final class TargetRouter {
         slowStart.selectAvoidedRelays(
             routes.getRelays(), unusable, startNanos, ThreadLocalRandom.current().nextDouble());
     excluded.or(unusable);
-    if (!silentRelays.isEmpty()
-        && (hedgeDelayMillis == 0
-            || 2 * hedgeDelayMillis > header.deadline().getRemainingMillis())) {
-      // No second route could answer these calls in time.
+    if (!silentRelays.isEmpty()) {
+      // Each call would wait for its own hedge, and a query's calls would use up its peers' time.
       excluded.or(routes.findRelays(silentRelays::contains));
     }
     if (header.priority() == Priority.IMMEDIATE) {
       excluded.or(distances.findFarRelays(routes.getRelays(), unusable, startNanos));
     }
+    List<Runnable> cancellations = new ArrayList<>();
     Delivery delivery =
         new Delivery(
             context,
@@ -89,12 +89,29 @@ final class TargetRouter {
             targets,
             (index, result, isCached) -> {
               if (Results.isLinkFailure(result)) {
-                detours.recordFailure(targets.get(index).peer(), startNanos);
+                Target target = targets.get(index);
+                detours.recordFailure(target.peer(), startNanos);
+                // A detour that remains was found while this call waited for a silent peer.
+                if (hedgeDelayMillis > 0
+                    && detours.findRelay(target.peer()) != null
+                    && !header.deadline().isExpired()) {
+                  cancellations.add(
+                      sendTargets(
+                          header,
+                          List.of(target),
+                          hedgeDelayMillis,
+                          (_, detourResult, isDetourCached) ->
+                              listener.handleResult(index, detourResult, isDetourCached)));
+                  return;
+                }
               }
               listener.handleResult(index, result, isCached);
             });
     delivery.startCalls(excluded, hedgeDelayMillis);
-    return delivery::cancelCalls;
+    return () -> {
+      delivery.cancelCalls();
+      List.copyOf(cancellations).forEach(Runnable::run);
+    };
   }
 
   /** Returns the relay that a request for {@code peer} takes, or else {@code peer}. */
@@ -138,7 +155,7 @@ final class TargetRouter {
     if (System.nanoTime() - slowProbeNanos > SLOW_PROBE_INTERVAL_NANOS) {
       slowProbeNanos = System.nanoTime();
       for (String relay : routes.getRelays()) {
-        if (latencies.isSlow(relay)) {
+        if (latencies.isSlow(relay) || silentRelays.contains(relay)) {
           sendProbes(List.of(relay), relay, new BitSet(), (_, _) -> {});
         }
       }

@@ -3,9 +3,9 @@ package org.peerquery.coordinate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.dispatch.Dispatcher;
@@ -35,22 +35,46 @@ final class CoordinatorDelayTest {
   }
 
   @Test
-  @ExpectedToFail("the peers get only the time that the coordinator's own delay has left")
   void delayOfTheCoordinatorListsNoHealthyPeerAsTimeout() {
     assertThat(runQuery(TIMEOUT_MILLIS / 2)).isIn(Outcome.COMPLETE, Outcome.REFUSED);
   }
 
-  /** Simulates {@code delayMillis} and the peers' replies without a wait. */
+  @Test
+  @ExpectedToFail("a few peers that get too little time look like stalled ones")
+  void delayOfTheCoordinatorListsNoSingleHealthyPeerAsTimeout() {
+    assertThat(runQuery(TIMEOUT_MILLIS / 2, peer -> peer.equals("weimar") ? REPLY_MILLIS : 0))
+        .isIn(Outcome.COMPLETE, Outcome.REFUSED);
+  }
+
+  @Test
+  void stalledPeerCostsOnlyItsOwnRowsAfterADelay() {
+    assertThat(runQuery(TIMEOUT_MILLIS / 2, peer -> peer.equals("weimar") ? Long.MAX_VALUE : 0))
+        .isEqualTo(Outcome.PARTIAL);
+  }
+
+  @Test
+  void stalledPeersGiveAPartialAnswerWithoutADelay() {
+    assertThat(runQuery(0, _ -> Long.MAX_VALUE)).isEqualTo(Outcome.PARTIAL);
+  }
+
   private static Outcome runQuery(long delayMillis) {
+    return runQuery(delayMillis, _ -> REPLY_MILLIS);
+  }
+
+  /** Simulates {@code delayMillis} and the peers' replies without a wait. */
+  private static Outcome runQuery(long delayMillis, ToLongFunction<String> replyMillisByPeer) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS - delayMillis);
     Dispatcher dispatcher =
         (_, subqueries, _, round, _) ->
             CompletableFuture.completedFuture(
-                Collections.nCopies(
-                    subqueries.size(),
-                    round.getRemainingMillis() < REPLY_MILLIS
-                        ? SubqueryResult.ofFailure(UnreachedReason.TIMEOUT)
-                        : new SubqueryResult(List.of(), false, null)));
+                subqueries.stream()
+                    .map(
+                        subquery ->
+                            round.getRemainingMillis()
+                                    < replyMillisByPeer.applyAsLong(subquery.peer())
+                                ? SubqueryResult.ofFailure(UnreachedReason.TIMEOUT)
+                                : new SubqueryResult(List.of(), false, null))
+                    .toList());
     byte[] body =
         "{\"sql\": \"SELECT title FROM letter\", \"timeout_ms\": %d}"
             .formatted(TIMEOUT_MILLIS)

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -167,16 +168,7 @@ class DispatcherTest {
   @Test
   void callsThatMustNotArriveTwiceAvoidASilentRelay() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
-      network.replaceRelaying(
-          1,
-          (_, _) ->
-              new MessageStream.Listener() {
-                @Override
-                public void handleData(byte[] payload) {}
-
-                @Override
-                public void handleClose(MessageStream.CloseReason reason) {}
-              });
+      var _ = holdRelayCalls(network, 1, new AtomicInteger());
       assertThat(dispatchEcho(network)).isEmpty();
       Selection repetition =
           new Selection(List.of(), null, 1).withSnapshot(new SharedSnapshot(1, 1, false));
@@ -195,6 +187,66 @@ class DispatcherTest {
       assertThat(dispatchEcho(network).values()).containsOnly(UnreachedReason.UNREACHABLE);
       waitUntil("all peers are covered", () -> dispatchEcho(network).isEmpty());
       assertThat(dispatchEcho(network)).isEmpty();
+    }
+  }
+
+  @Test
+  void silentRelayIsAvoidedUntilItReplies() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      AtomicInteger subqueryMessageCount = new AtomicInteger();
+      CompletableFuture<Boolean> resumption = holdRelayCalls(network, 1, subqueryMessageCount);
+      assertThat(dispatchEcho(network)).isEmpty();
+      waitUntil("the first query has reached the relay", () -> subqueryMessageCount.get() > 0);
+      subqueryMessageCount.set(0);
+      assertThat(dispatchEcho(network)).isEmpty();
+      assertThat(subqueryMessageCount).hasValue(0);
+      resumption.complete(true);
+      waitUntil(
+          "the relay gets subqueries again",
+          () -> dispatchEcho(network).isEmpty() && subqueryMessageCount.get() > 0);
+    }
+  }
+
+  @Test
+  void silentRelayIsHedgedAlthoughTheOtherWasSilentAtFirst() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      var _ = holdRelayCalls(network, 1, new AtomicInteger());
+      CompletableFuture<Boolean> resumption = holdRelayCalls(network, 2, new AtomicInteger());
+      var query = network.dispatchCommands(peer -> "echo", 1, Deadline.afterMillis(30_000));
+      waitUntil("the longest hedge delay has passed", Deadline.afterMillis(2_000)::isExpired);
+      resumption.complete(true);
+      assertThat(listFailures(query.join())).isEmpty();
+    }
+  }
+
+  @Test
+  void subqueryTakesADetourThatIsFoundWhileItWaits() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1)) {
+      CompletableFuture<Boolean> waitEnd = new CompletableFuture<>();
+      AtomicBoolean hasWaitingCall = new AtomicBoolean();
+      network.replaceRelaying(
+          1,
+          (transport, stream) ->
+              new PartitionedRelay(stream) {
+                @Override
+                void readCall(DispatchProto.Call call) {
+                  if (call.getTargetsCount() > 1 && !hasWaitingCall.getAndSet(true)) {
+                    // This result shows that the relay itself is not silent.
+                    GroupReply reply = new GroupReply();
+                    reply.addResult(0, Results.encodeEmpty(1), /* isCached= */ false);
+                    sendReply(call, reply);
+                    var _ =
+                        waitEnd.thenRunAsync(() -> failTargets(call, 1), transport.getEventLoop());
+                  } else {
+                    super.readCall(call);
+                  }
+                }
+              });
+      var query = network.dispatchCommands(peer -> "echo", 1, createDeadline());
+      waitUntil("the first query waits", hasWaitingCall::get);
+      waitUntil("later queries take the detour", () -> dispatchEcho(network).isEmpty());
+      waitEnd.complete(true);
+      assertThat(listFailures(query.join())).isEmpty();
     }
   }
 
@@ -362,6 +414,18 @@ class DispatcherTest {
   }
 
   @Test
+  @ExpectedToFail("after 500 ms, a paused peer and one that is about to resume look alike")
+  void pausedPeerDelaysALongQueryOnlyUntilItIsSuspected() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
+      assertThat(dispatchEcho(network)).isEmpty();
+      network.getPeer(5).pauseEventLoop();
+      Deadline deadline = Deadline.afterMillis(32_000);
+      network.dispatchCommands(peer -> "echo", 1, deadline).join();
+      assertThat(32_000 - deadline.getRemainingMillis()).isLessThan(2_900);
+    }
+  }
+
+  @Test
   @ExpectedToFail("the results from one relay to one coordinator are one ordered stream")
   void largeResultOnASlowLinkDelaysNoOtherQuery() throws Exception {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1);
@@ -415,21 +479,62 @@ class DispatcherTest {
   }
 
   /** Reaches no peer. */
-  private static final class PartitionedRelay extends CallSession {
+  private static class PartitionedRelay extends CallSession {
     PartitionedRelay(MessageStream stream) {
       super(stream);
     }
 
     @Override
     void readCall(DispatchProto.Call call) {
+      failTargets(call, 0);
+    }
+
+    final void failTargets(DispatchProto.Call call, int firstIndex) {
       GroupReply reply = new GroupReply();
-      for (int index = 0; index < call.getTargetsCount(); index++) {
+      for (int index = firstIndex; index < call.getTargetsCount(); index++) {
         reply.addResult(
             index, Results.encodeFailure(UnreachedReason.UNREACHABLE), /* isCached= */ false);
       }
+      sendReply(call, reply);
+    }
+
+    final void sendReply(DispatchProto.Call call, GroupReply reply) {
       addReply(call.getId(), DispatchProto.Reply.newBuilder().setGroup(reply.toProto()));
       flushReplies();
     }
+  }
+
+  /**
+   * Restarts the relay at {@code index} so that it answers pings, but reads no call to relay until
+   * the returned future is completed.
+   */
+  private static CompletableFuture<Boolean> holdRelayCalls(
+      TestNetwork network, int index, AtomicInteger subqueryMessageCount) {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    network.replaceRelaying(
+        index,
+        (transport, stream) ->
+            new MessageStream.Listener() {
+              private final RelaySession session =
+                  new RelaySession(stream, transport.getEventLoop(), new Relay(transport));
+              private CompletableFuture<?> lastRead = resumption;
+
+              @Override
+              public void handleData(byte[] payload) {
+                if (new String(payload, StandardCharsets.UTF_8).contains(TestNetwork.ASKER)) {
+                  subqueryMessageCount.incrementAndGet();
+                }
+                lastRead =
+                    lastRead.thenRunAsync(
+                        () -> session.handleData(payload), transport.getEventLoop());
+              }
+
+              @Override
+              public void handleClose(MessageStream.CloseReason reason) {
+                session.handleClose(reason);
+              }
+            });
+    return resumption;
   }
 
   private static Deadline createDeadline() {

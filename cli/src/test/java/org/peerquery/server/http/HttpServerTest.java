@@ -7,6 +7,8 @@ import static org.peerquery.Polling.waitUntil;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,17 +23,23 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Json;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.security.Identity;
+import org.peerquery.security.TlsContexts;
 import org.peerquery.transport.EventLoops;
 
 @Timeout(60)
@@ -98,16 +106,19 @@ class HttpServerTest {
           return CompletableFuture.completedFuture(ApiResponse.ofText("slow"));
         });
     routes.addBlockingRoute("GET", "/blocking", Access.QUERY, call -> blockedResponse.join());
-    server =
-        new HttpServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            null,
-            routes,
-            token -> isRevoked ? Client.ANONYMOUS : TOKENS.authenticateToken(token),
-            counters,
-            eventLoops);
+    server = createServer(null);
     url = "http://127.0.0.1:" + server.getPort();
     admin = new PeerClient(url, TOKENS.adminToken(), null);
+  }
+
+  private HttpServer createServer(@Nullable SslContext tlsContext) {
+    return new HttpServer(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        tlsContext,
+        routes,
+        token -> isRevoked ? Client.ANONYMOUS : TOKENS.authenticateToken(token),
+        counters,
+        eventLoops);
   }
 
   @AfterEach
@@ -284,6 +295,35 @@ class HttpServerTest {
     resumption.release();
     assertThat(readAll(refused)).startsWith("HTTP/1.1 429");
     assertThat(readAll(probe)).startsWith("HTTP/1.1 200").endsWith("ready");
+  }
+
+  @Test
+  @ExpectedToFail("the path is unknown before the handshake, whose cost the refusal saves")
+  void backlogOfTlsConnectionsClosesNoReadinessProbe() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    server.close();
+    server = createServer(TlsContexts.createHttpsContext(Identity.generateIdentity("bonn")));
+    SSLContext clientContext = SSLContext.getInstance("TLS");
+    clientContext.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    Semaphore resumption = pauseEventLoop();
+    for (int index = 0; index < MAX_CONNECTIONS - 1; index++) {
+      sendBytes("");
+    }
+    Socket probe = clientContext.getSocketFactory().createSocket(sendBytes(""), "bonn", 0, true);
+    TimeUnit.NANOSECONDS.sleep(2 * HandshakeLimit.MAX_WAIT_NANOS);
+    // Stands for the work of the handshakes, which keeps the backlog from draining.
+    Future<?> load =
+        eventLoops.scheduleWithFixedDelay(() -> Tasks.sleepMillis(50), 0, 1, TimeUnit.NANOSECONDS);
+    resumption.release();
+    try {
+      probe
+          .getOutputStream()
+          .write(
+              "GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(readAll(probe)).startsWith("HTTP/1.1 200").endsWith("ready");
+    } finally {
+      load.cancel(false);
+    }
   }
 
   @Test
