@@ -17,4 +17,5 @@
 - **Test.** `VoterFaultTest`: `witnessesStopAVoterThatIsRevertedWithItsMemory`, `voterWithWitnessesThatIsRevertedWithItsMemoryConfirmsNoOldVersion`, and `bareMajorityConfirmsWhileFourWitnessesOfEachVoterRun` for the availability; `QuorumReaderTest`.
   `voterRevertedWithItsMemoryConfirmsNoOldVersion` is run 2, and is expected to fail.
 - **Script.** None. No process was really reverted; the tests run two nodes with one key.
-- **Cost.** With witnesses, a confirmation asks four of five voters, or all three. With a bare majority it takes two more round trips, and fails if six witnesses of one of those voters are down too. A new message and field. Not timed.
+- **Cost.** With witnesses, a confirmation asks four of five voters, or all three. With a bare majority it takes two more round trips, and fails if six witnesses of one of those voters are down too. A new message and field.
+  With 12 processes on a busy machine, `GET /v1/network` took a median of 5.2 ms with five voters, 9.9 ms with two paused, and 9.2 ms with two killed. None failed. The release before was not timed.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -14,6 +15,7 @@ import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.RoleTargets;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.voter.AddressValidator;
@@ -33,9 +35,15 @@ final class MemberChanges {
   private final MemberDirectory directory;
   private final ChangeSender sender;
   private final RemoteReads reads;
+  private final Function<Deadline, Configuration> configurationReader;
 
   MemberChanges(
-      String localName, MemberDirectory directory, ChangeSender sender, RemoteReads reads) {
+      String localName,
+      MemberDirectory directory,
+      ChangeSender sender,
+      RemoteReads reads,
+      Function<Deadline, Configuration> configurationReader) {
+    this.configurationReader = configurationReader;
     this.reads = reads;
     this.localName = localName;
     this.directory = directory;
@@ -88,12 +96,15 @@ final class MemberChanges {
     CompletableFuture<?> refresh = directory.refreshMembers();
     Tasks.awaitResultOrNull(refresh);
     List<String> voters = directory.listVoterNames();
+    if (voters.contains(name) && voters.contains(localName)) {
+      // Without a majority this fails once, and not for each candidate.
+      Tasks.awaitResult(refresh);
+      completeGrants(voters, name, deadline);
+    }
     String replacement = null;
     if (voters.contains(name)
         && voters.contains(localName)
         && voters.size() <= RoleTargets.VOTER_COUNT) {
-      // Without a majority this fails once, and not for each candidate.
-      Tasks.awaitResult(refresh);
       if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
         // The leader checks this too, but a refused removal must not add a voter.
         reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
@@ -116,6 +127,19 @@ final class MemberChanges {
         removeReplacementVoter(replacement, deadline);
       }
       throw e;
+    }
+  }
+
+  /**
+   * An interrupted removal can leave a replacement that holds the role and does not vote yet. It is
+   * needed unless five others vote.
+   */
+  private void completeGrants(List<String> holders, String leavingName, Deadline deadline) {
+    List<String> votingMembers = configurationReader.apply(deadline).voters();
+    if (votingMembers.contains(leavingName) && votingMembers.size() <= RoleTargets.VOTER_COUNT) {
+      holders.stream()
+          .filter(holder -> !votingMembers.contains(holder))
+          .forEach(holder -> setRole(holder, Role.VOTER, true, deadline));
     }
   }
 

@@ -143,7 +143,14 @@ public final class RegistryNode implements Registry, AutoCloseable {
             this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, seenVersions, confirmer::checkQuorum);
-    memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
+    memberChanges =
+        new MemberChanges(
+            transport.getLocalName(),
+            directory,
+            sender,
+            reads,
+            deadline ->
+                Tasks.awaitResult(confirmer.confirmStatus(deadline)).status().configuration());
     voterReceipts = new VoterReceipts(transport, directory);
     transport.registerRequestHandler(
         Protocol.RECEIPTS,

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,7 @@ import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Address;
@@ -346,6 +349,36 @@ class MembershipTest {
   }
 
   @Test
+  void repeatedLeaveOfAVoterCompletesTheGrantToItsReplacement() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c d e", "f").startNodes("a b c d e f")) {
+      List.of("a", "b", "c", "d", "e").forEach(voter -> network.awaitVersion(voter, 1));
+      network.putEdit("a", "b", 0);
+      byte[] refusal = new ChangeReply.Refused(ErrorCode.FORBIDDEN, "interrupted").encodeReply();
+      String leader = network.awaitLeader();
+      ChangeSender sender =
+          network.createSender(
+              "a",
+              _ ->
+                  network.listVoters(leader).contains("f")
+                      ? CompletableFuture.completedFuture(refusal)
+                      : null);
+      assertThatThrownBy(
+              () ->
+                  sender.sendChange(
+                      new ChangeCommand.SetRole("f", Role.VOTER, true, OptionalLong.empty()),
+                      createDeadline()))
+          .hasMessage("interrupted");
+      network.getNode("a").removePeer("a", RemovalMode.DELETE, createDeadline()).join();
+      waitUntil(
+          "five members vote",
+          () ->
+              Set.copyOf(network.readStatus("b", "b").join().configuration().voters())
+                  .equals(Set.of("b", "c", "d", "e", "f")));
+    }
+  }
+
+  @Test
   void removalThatTheLeaderRefusesRevokesItsReplacementVoter() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "founder", "bonn").startNodes("founder bonn")) {
@@ -364,7 +397,8 @@ class MembershipTest {
               "founder",
               (MemberDirectory) network.getNode("founder").getAddressBook(),
               sender,
-              null);
+              null,
+              _ -> new Configuration(0, List.of("founder")));
       assertThatThrownBy(() -> changes.removePeer("founder", RemovalMode.DELETE, createDeadline()))
           .hasMessage("the disk is full");
       assertThat(network.listVoters("founder")).containsExactly("founder");
