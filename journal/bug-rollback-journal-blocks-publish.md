@@ -10,3 +10,6 @@
 
 The copy also yields after 2 s, so a file that takes longer to copy still fails. A rollback journal leaves no record of the pages that a commit
 has changed, so one committed state needs one pass over the file without a commit. Blocking the writers for longer would fail their transactions.
+
+`SnapshotStoreTest.slowExportEndsBesideAWriterWithoutRoomForACopy` is expected to fail. Following the writers' journals was considered, and not built:
+they omit reused free pages, a second commit can end between two locks, and `journal_mode = MEMORY` writes none.

@@ -16,8 +16,7 @@ test uses it, so a driver update that changes this fails the tests.
 A file of 0.2.0 has no trailer. It answers only after `PRAGMA integrity_check` has passed and its rows hash to its id, and then gets one.
 The earlier check of such files never ran, since `pragma_quick_check(1)` takes its argument for a table name.
 
-**Not covered.** Damage that a file of 0.2.0 already had in its Bloom filters, or in its word index without breaking that index's
-structure, can hide rows until the next publish. If the disk has no room for the trailer, the verified file is read without one.
+**Not covered.** The Bloom filters and word indexes of such a file have [their own check](bug-damaged-search-index-hides-rows.md). If the disk has no room for the trailer, the verified file is read without one.
 
 **Test.** `SnapshotStoreTest.subqueryReturnsNoRowOfASilentlyDamagedPage` was expected to fail, and now also asserts the failure's reason.
 `damageInAnyPageFailsASubqueryOrLeavesItsRowsUnchanged` and `subqueryReturnsNoRowOfADamagedFileOfRevision0` are new.

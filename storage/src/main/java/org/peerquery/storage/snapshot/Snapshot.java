@@ -70,6 +70,9 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   /** Whether subqueries may read the file. */
   private volatile boolean isReadable;
 
+  /** Whether the summary and the word indexes may be used, which needs a verification too. */
+  private volatile boolean hasIntactSearchIndexes;
+
   /** The latest verification of a file without page checksums. Guarded by {@code this}. */
   private @Nullable CompletableFuture<Boolean> contentVerification;
 
@@ -96,6 +99,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     this.byteCount = Files.size(file);
     hasPageChecksums = PageChecksums.hasTrailer(file, snapshotId);
     isReadable = hasPageChecksums;
+    hasIntactSearchIndexes = hasPageChecksums;
     try (StoreConnection connection = openConnection()) {
       metadata = connection.readMetadata();
       if (metadata.getSnapshotId() != snapshotId) {
@@ -336,7 +340,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
-    listener.accept(getSummary());
+    listener.accept(hasIntactSearchIndexes ? getSummary() : null);
   }
 
   @Override
@@ -422,10 +426,18 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
       isReadable = false;
       return false;
     }
+    hasIntactSearchIndexes = SnapshotContent.verifySearchIndexes(file, layout, metadata);
     try {
-      PageChecksums.writeTrailer(file, getId());
-      byteCount = Files.size(file);
-      hasPageChecksums = true;
+      if (hasIntactSearchIndexes) {
+        PageChecksums.writeTrailer(file, getId());
+        byteCount = Files.size(file);
+        hasPageChecksums = true;
+      } else {
+        LoggerFactory.getLogger(Snapshot.class)
+            .warn(
+                "Reading {} without its summary and word indexes until the next publish, since they fail their verification",
+                file);
+      }
     } catch (IOException e) {
       LoggerFactory.getLogger(Snapshot.class)
           .warn(
@@ -482,9 +494,11 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     if (evaluator == null && !isClosed) {
       PeerConfig config =
           PeerConfig.ofDatabase(file, new PeerConfig.Database(file.toString(), null, null, null));
+      SnapshotProto.SnapshotMetadata usable =
+          hasIntactSearchIndexes ? metadata : metadata.toBuilder().clearTokenizerVersion().build();
       evaluator =
           DatabaseEvaluator.forImmutableData(
-              Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, metadata)),
+              Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, usable)),
               this::createSession,
               counters);
     }

@@ -126,11 +126,8 @@ final class SnapshotBuilder {
           summary.keepFilter(tableIndex, index);
           continue;
         }
-        String name = StoreSchema.formatColumnName(index);
         try (Cursor values =
-            connection.openCursor(
-                "SELECT DISTINCT %1$s FROM %2$s WHERE %1$s IS NOT NULL"
-                    .formatted(name, StoreSchema.formatTableName(tableIndex)))) {
+            connection.openCursor(StoreSchema.formatValuesQuery(tableIndex, index))) {
           summary.addFilter(tableIndex, index, StoredCells.readValues(values, column.type()));
         }
       }

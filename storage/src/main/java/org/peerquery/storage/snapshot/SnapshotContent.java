@@ -10,14 +10,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.peerquery.logic.Words;
+import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.sqlite.ImmutableSession;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SummaryBuilder;
 import org.peerquery.wire.PackedValues;
+import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -71,6 +78,48 @@ final class SnapshotContent {
         return false;
       }
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns whether the word indexes and the summary find each row of a file that has passed {@link
+   * #verifyContent}. Those of another tokenizer cannot be verified.
+   */
+  static boolean verifySearchIndexes(
+      Path file, Layout layout, SnapshotProto.SnapshotMetadata metadata) {
+    if (!metadata.getTokenizerVersion().equals(Words.VERSION)) {
+      return false;
+    }
+    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+      DataSummary summary = connection.readSummary();
+      for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+        List<Column> columns = layout.tables().get(tableIndex).columns();
+        List<Integer> textColumns = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+          ValueType type = columns.get(index).type();
+          if (type == ValueType.TEXT) {
+            textColumns.add(index);
+          }
+          if (summary.hasFilter(tableIndex, index)) {
+            try (Cursor values =
+                connection.openCursor(StoreSchema.formatValuesQuery(tableIndex, index))) {
+              if (!SummaryBuilder.verifyFilter(
+                  summary, tableIndex, index, StoredCells.readValues(values, type))) {
+                return false;
+              }
+            }
+          }
+        }
+        if (!textColumns.isEmpty()
+            && !new WordIndex(connection, tableIndex, textColumns).verifyIndex()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(SnapshotContent.class)
+          .warn("Cannot verify the indexes of {}: {}", file, e.getMessage());
+      return false;
     }
   }
 

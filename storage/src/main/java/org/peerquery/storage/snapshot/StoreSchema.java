@@ -92,6 +92,11 @@ final class StoreSchema {
         .toList();
   }
 
+  static String formatValuesQuery(int tableIndex, int column) {
+    return "SELECT DISTINCT %1$s FROM %2$s WHERE %1$s IS NOT NULL"
+        .formatted(formatColumnName(column), formatTableName(tableIndex));
+  }
+
   /** The schema lists no code table, since its rows cannot change. */
   static Schema createSchema(Layout layout, SnapshotProto.SnapshotMetadata metadata) {
     boolean hasWordIndexes = metadata.getTokenizerVersion().equals(Words.VERSION);

@@ -2,8 +2,10 @@ package org.peerquery.storage.snapshot;
 
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -27,6 +29,7 @@ final class WordIndex {
 
   private static final int BUFFER_BYTES = 8 << 20;
   private static final long UNUSED_ROW_ID = 0;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final StoreConnection connection;
   private final String postings;
@@ -110,6 +113,56 @@ final class WordIndex {
         .toList();
   }
 
+  /**
+   * Returns whether the postings are those of the stored rows, and the vocabulary has their words.
+   * It skips the rows above {@link #MAX_DOCUMENT_LENGTH}, which release 0.2.0 indexed whole.
+   */
+  boolean verifyIndex() throws SQLException {
+    Set<Long> skippedRowIds = new HashSet<>();
+    long hashDifference = 0;
+    try (Cursor rows = connection.openCursor(selectSql)) {
+      while (rows.advanceRow()) {
+        long rowId = (Long) Objects.requireNonNull(rows.readValue(0));
+        if (loadDocument(rows)) {
+          for (String word : documentWords) {
+            hashDifference += hashPosting(word, rowId);
+          }
+        } else {
+          skippedRowIds.add(rowId);
+        }
+      }
+    }
+    String instances = "temp.instances_" + postings;
+    String terms = "temp.terms_" + postings;
+    String createSql = "CREATE VIRTUAL TABLE %s USING fts5vocab(main, %s, %s)";
+    connection.executeSql(createSql.formatted(instances, postings, "instance"));
+    connection.executeSql(createSql.formatted(terms, postings, "row"));
+    try (Cursor entries = connection.openCursor("SELECT term, doc FROM " + instances)) {
+      while (entries.advanceRow()) {
+        if (entries.readValue(0) instanceof String word
+            && entries.readValue(1) instanceof Long rowId
+            && !skippedRowIds.contains(rowId)) {
+          hashDifference -= hashPosting(word, rowId);
+        }
+      }
+    }
+    return hashDifference == 0
+        && connection.queryNumber(
+                "SELECT count(*) FROM %s WHERE NOT EXISTS (SELECT 1 FROM %s WHERE word = term)"
+                    .formatted(terms, vocabulary))
+            == 0;
+  }
+
+  private static long hashPosting(String word, long rowId) {
+    long hash = rowId;
+    for (int index = 0; index < word.length(); index++) {
+      hash =
+          (Long.rotateLeft(hash * HASH_MULTIPLIER, Integer.SIZE) ^ word.charAt(index))
+              * HASH_MULTIPLIER;
+    }
+    return hash;
+  }
+
   /** Indexes the stored row {@code rowId}. */
   void insertRow(long rowId) throws SQLException {
     connection.executeUpdate(formatInsertSql(), rowId, readDocument(rowId));
@@ -171,14 +224,24 @@ final class WordIndex {
   private byte[] readDocument(long rowId) throws SQLException {
     beginDocument();
     try (Cursor row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
-      boolean hasRow = row.advanceRow();
-      for (int index = 0; hasRow && index < columnTags.size(); index++) {
-        if (row.readValue(index + 1) instanceof String text) {
-          appendText(index, text);
-        }
+      if (row.advanceRow()) {
+        loadDocument(row);
       }
     }
     return encodeDocument();
+  }
+
+  /** Makes {@code row} the current document. Returns whether it is within the length limit. */
+  private boolean loadDocument(Cursor row) throws SQLException {
+    beginDocument();
+    long length = 0;
+    for (int index = 0; index < columnTags.size(); index++) {
+      if (row.readValue(index + 1) instanceof String text) {
+        length += text.length();
+        appendText(index, text);
+      }
+    }
+    return length <= MAX_DOCUMENT_LENGTH;
   }
 
   /** Runs {@code insertSql} for each word of the current document. */

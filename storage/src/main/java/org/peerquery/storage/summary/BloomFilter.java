@@ -79,6 +79,10 @@ final class BloomFilter {
       return filter;
     }
 
+    boolean areContainedIn(BloomFilter filter) {
+      return hashes.build().allMatch(hash -> filter.mayContain(mixHash(hash)));
+    }
+
     private void addEntry(int hash) {
       int slot = (int) mixHash(hash) & (RECENT_HASH_COUNT - 1);
       if (hash == 0 || recentHashes[slot] != hash) {

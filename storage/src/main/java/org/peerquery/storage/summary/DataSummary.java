@@ -187,6 +187,10 @@ public final class DataSummary {
     }
   }
 
+  public boolean hasFilter(int tableIndex, int column) {
+    return findFilter(createKey(tableIndex, column)) != null;
+  }
+
   @Nullable BloomFilter findFilter(long key) {
     for (int index = 0; index < keys.length; index++) {
       if (keys[index] == key) {

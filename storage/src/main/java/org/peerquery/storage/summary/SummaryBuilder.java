@@ -70,6 +70,19 @@ public final class SummaryBuilder {
         : summary.withFilter(semiJoin.computeKey(), filter);
   }
 
+  /** Returns whether {@code summary} has a filter of the column that admits all {@code values}. */
+  public static boolean verifyFilter(
+      DataSummary summary, int tableIndex, int column, ValueReader values) throws SQLException {
+    BloomFilter filter = summary.findFilter(DataSummary.createKey(tableIndex, column));
+    BloomFilter.Entries entries = new BloomFilter.Entries();
+    for (Object value = values.readValue(); value != null; value = values.readValue()) {
+      if (!entries.addValue(value)) {
+        return false;
+      }
+    }
+    return filter != null && entries.areContainedIn(filter);
+  }
+
   /** Returns null if {@code values} are too many. */
   private static @Nullable BloomFilter buildFilter(ValueReader values) throws SQLException {
     BloomFilter.Entries entries = new BloomFilter.Entries();

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 
+import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,18 +34,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.LikePattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.wire.PackedValues;
 
 class SnapshotStoreTest {
@@ -363,6 +370,55 @@ class SnapshotStoreTest {
     assertThat(store.findIntactSnapshot(snapshot.getId(), false)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM vocabulary0 WHERE word = 'aabc'",
+        "INSERT INTO postings0 (postings0, rowid, words) VALUES ('delete', 4, 'aabc')"
+      })
+  void damagedWordIndexOfRevision0HidesNoRow(String damageSql) throws Exception {
+    SnapshotEvaluationTest.copyFileOfRevision0(directory.resolve("owner"));
+    Path file = SnapshotStore.listStoreFiles(directory.resolve("owner")).getFirst();
+    try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+      connection.executeSql(damageSql);
+      connection.executeSql("COMMIT");
+    }
+    store = openStore("owner");
+    Snapshot snapshot = store.listSnapshots().getFirst();
+
+    assertThat(
+            Subqueries.formatRows(
+                Subqueries.runTask(
+                    snapshot,
+                    Subqueries.createTask(
+                        snapshot.getLayout(),
+                        Subqueries.selectDomain(
+                            0, Domain.ofPattern(new LikePattern("%abc%", false, false))),
+                        Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0)))))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void summaryOfRevision0IsServedUnlessItIsDamaged(boolean isDamaged) throws Exception {
+    SnapshotEvaluationTest.copyFileOfRevision0(directory.resolve("owner"));
+    Path file = SnapshotStore.listStoreFiles(directory.resolve("owner")).getFirst();
+    try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+      SummaryProto.DataSummary.Builder summary = connection.readSummary().toProto().toBuilder();
+      if (isDamaged) {
+        SummaryProto.DataSummary.Filter.Builder filter = summary.getFiltersBuilder(0);
+        filter.setBits(ByteString.copyFrom(new byte[filter.getBits().size()]));
+      }
+      connection.writeProperties(connection.readMetadata(), DataSummary.fromProto(summary.build()));
+      connection.executeSql("COMMIT");
+    }
+    store = openStore("owner");
+    Snapshot snapshot = store.listSnapshots().getFirst();
+
+    assertThat(store.findIntactSnapshot(snapshot.getId(), false)).isSameAs(snapshot);
+    assertThat(Subqueries.findSummary(snapshot) == null).isEqualTo(isDamaged);
+  }
+
   @Test
   void subqueryDoesNotWaitForALongVerification() throws Exception {
     Goal values = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
@@ -558,7 +614,22 @@ class SnapshotStoreTest {
   /** With a lock, the export would block the writer for 4 checks of 1.2 s each. */
   @Test
   void slowExportEndsBesideAWriterWithARollbackJournal() throws Exception {
+    checkExportBesideAWriter(createLargeCatalog(5000));
+  }
+
+  @Test
+  @ExpectedToFail("without a copy, the export needs a lock for longer than a writer may wait")
+  void slowExportEndsBesideAWriterWithoutRoomForACopy() throws Exception {
     Catalog catalog = createLargeCatalog(5000);
+    // SQLite ignores the sparse range after its last page.
+    try (RandomAccessFile file =
+        new RandomAccessFile(Catalog.resolveFile(catalog.getConfig()).toFile(), "rw")) {
+      file.setLength(Files.getFileStore(directory).getTotalSpace());
+    }
+    checkExportBesideAWriter(catalog);
+  }
+
+  private void checkExportBesideAWriter(Catalog catalog) throws Exception {
     String update =
         "PRAGMA busy_timeout = 60000; UPDATE letter SET title = (SELECT hex(randomblob(8))) WHERE id IN (1, 5000)";
     SqliteFixture.executeSql(directory, update);
