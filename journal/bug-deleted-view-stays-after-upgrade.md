@@ -10,8 +10,11 @@ this release stayed readable.
 **Fix.** `accepted-layout.json` of 0.2.0 says which names were views. Those that `peer.yaml` lacks are withdrawn, also while the database is down.
 Its SQL cannot spare the unedited views, since it is that of the last start, not of the last export.
 
-**Not covered.** The view stays until the next publish if that file is lost too, or if a stored table of its name takes its place.
+The file keeps a view's SQL when a stored table takes its name. Since the file can be lost, a table that the database's current layout lacks is withdrawn too.
+
+**Not covered.** If that file is lost, the view stays until the next publish while the database is down or has a table of its name.
 
 **Test.** `SnapshotFaultClusterTest.viewThatIsDeletedDuringTheUpgradeIsWithdrawn` failed before. So did `deleted_view_stays_after_upgrade.py`.
+`deletedViewIsWithdrawnWithoutARecordOfItsSql` covers the lost file and the stored table.
 
 **Cost.** None known.

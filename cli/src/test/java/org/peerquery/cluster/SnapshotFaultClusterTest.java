@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
@@ -194,6 +196,28 @@ final class SnapshotFaultClusterTest {
     assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note", "draft");
     Files.writeString(config, settings);
     Files.delete(resolveOwner().resolve("catalog.db"));
+
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
+    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void deletedViewIsWithdrawnWithoutARecordOfItsSql(boolean isReplacedByATable) throws Exception {
+    Path config = resolveOwner().resolve("peer.yaml");
+    String settings = "tables: all\n" + OWNER_SETTINGS;
+    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM note");
+    startPreviousRelease();
+    Files.writeString(config, settings);
+    if (isReplacedByATable) {
+      cluster.stopPeer("weimar");
+      SqliteFixture.executeSql(resolveOwner(), "CREATE TABLE draft (title TEXT, year INTEGER)");
+    } else {
+      Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "accepted-layout.json"));
+    }
 
     restartPeers("bonn", "jena", "weimar");
 

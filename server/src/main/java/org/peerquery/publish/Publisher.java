@@ -560,7 +560,8 @@ public final class Publisher implements AutoCloseable {
         logged != null || layout == null ? logged : WithdrawnTables.decodeViews(manifest, layout);
     // Release 0.2.0 recorded only a hash of peer.yaml, so after an edit each view counts as edited.
     return views == null && log.hasConfigChanged(manifest)
-        ? WithdrawnTables.encodeDeletedViews(catalog.getAcceptedLayout(), catalog.getConfig())
+        ? WithdrawnTables.encodeDeletedViews(
+            catalog.getAcceptedLayout(), catalog.getConfig(), layout, catalog.findLayout())
         : views;
   }
 

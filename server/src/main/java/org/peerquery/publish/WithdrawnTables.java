@@ -39,10 +39,16 @@ final class WithdrawnTables {
 
   /**
    * Returns the views that {@code accepted} records and {@code config} lacks. Under {@code tables:
-   * all}, nothing else distinguishes their names from those of stored tables.
+   * all}, nothing else distinguishes their names from those of stored tables. That record can be
+   * lost, so each table of {@code exported} that {@code current} lacks counts too.
+   *
+   * @param current the layout of the database, or null if that cannot be read
    */
   static SnapshotProto.PublishLog.Views encodeDeletedViews(
-      AcceptedLayout accepted, PeerConfig config) {
+      AcceptedLayout accepted,
+      PeerConfig config,
+      @Nullable Layout exported,
+      @Nullable Layout current) {
     Map<String, Integer> currentViews = mapSqlHashes(encodeViews(config));
     var views = SnapshotProto.PublishLog.Views.newBuilder();
     accepted
@@ -56,6 +62,14 @@ final class WithdrawnTables {
                         .setSqlHash(entry.viewSql().hashCode()));
               }
             });
+    if (exported != null && current != null) {
+      for (Table table : exported.tables()) {
+        if (!currentViews.containsKey(table.name())
+            && current.tables().stream().map(Table::name).noneMatch(table.name()::equals)) {
+          views.addEntries(SnapshotProto.PublishLog.View.newBuilder().setName(table.name()));
+        }
+      }
+    }
     return views.build();
   }
 

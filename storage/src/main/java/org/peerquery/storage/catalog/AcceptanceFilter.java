@@ -91,7 +91,9 @@ final class AcceptanceFilter {
               acceptsAll ? Map.of() : isNew ? inherited.sourceColumns() : previous.sourceColumns(),
               reader);
     }
-    entries.put(table.name(), new Entry(acceptedNames, viewSql, sourceColumns));
+    entries.put(
+        table.name(),
+        new Entry(acceptedNames, viewSql.isEmpty() ? previous.viewSql() : viewSql, sourceColumns));
     for (String baseName : listAmbiguousNames(StoredTables.listColumnNames(table), acceptedNames)) {
       List<TableColumn> ambiguous =
           selected.stream()

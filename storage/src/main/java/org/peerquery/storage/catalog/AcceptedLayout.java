@@ -22,7 +22,8 @@ public record AcceptedLayout(Map<String, Entry> tables) {
    * An accepted table.
    *
    * @param columns empty if the table has never been published
-   * @param viewSql the last definition of a view in {@code peer.yaml}, or else empty
+   * @param viewSql the last definition of a view in {@code peer.yaml}, also once a stored table has
+   *     its name, or else empty
    * @param sourceColumns for an SQLite view, the columns of the tables that it may read, under
    *     which its names have their accepted meaning. It keeps the dropped columns.
    */

@@ -32,7 +32,7 @@ record InheritedRestrictions(Set<String> unacceptedNames, Map<String, List<Strin
     for (Map.Entry<String, Entry> accepted : entries.entrySet()) {
       Entry entry = accepted.getValue();
       StoredTable table =
-          entry.viewSql().isEmpty()
+          !currentViewNames.contains(accepted.getKey())
                   && !entry.columns().isEmpty()
                   && containsWord(viewSql, accepted.getKey())
               ? storedTables.findStoredTable(accepted.getKey())
