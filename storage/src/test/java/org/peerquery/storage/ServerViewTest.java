@@ -249,6 +249,51 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
+  void slowPrefixSearchBlocksNoConnectionAndIsCancelled() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "slow_prefix",
+            "CREATE TABLE t (name VARCHAR(9)); INSERT INTO t VALUES ('Goethe')",
+            "tables: []\nviews: {v: SELECT name FROM t WHERE sleep(600) = 0}");
+    Domain domain = Domain.ofPattern(new LikePattern("Goe%", false, false));
+    Task task =
+        createTask(
+            catalog.getLayout(),
+            Subqueries.selectDomain(0, domain),
+            createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog);
+        Connection connection = server.openConnection("slow_prefix")) {
+      var result = Subqueries.submitTask(evaluator, task);
+      waitUntil("the search runs", () -> hasSleepingStatement(connection));
+      assertThat(catalog.refreshLayout().tables()).hasSize(1);
+      task.deadline().cancel();
+      assertThat(result.join().failure()).isEqualTo(UnreachedReason.TIMEOUT);
+      waitUntil("the search has ended", () -> !hasSleepingStatement(connection));
+    }
+  }
+
+  private static boolean hasSleepingStatement(Connection connection) throws Exception {
+    return Jdbc.queryRows(connection, "SHOW PROCESSLIST").stream()
+        .anyMatch(row -> row[6].equals("User sleep"));
+  }
+
+  @Test
+  void foreignKeyJoinsATableWithAnInvisiblePrimaryKey() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "invisible_key",
+            """
+            CREATE TABLE unit (id INT AUTO_INCREMENT INVISIBLE PRIMARY KEY, code VARCHAR(9) UNIQUE);
+            CREATE TABLE letter (code VARCHAR(9), FOREIGN KEY (code) REFERENCES unit (code));
+            INSERT INTO unit VALUES ('StA'); INSERT INTO letter VALUES ('STA')
+            """,
+            "tables: all");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[StA]");
+  }
+
+  @Test
   void vectorReadsAsNullInTablesAndViews() throws Exception {
     assumeTrue(engine == Engine.MYSQL);
     Catalog catalog =

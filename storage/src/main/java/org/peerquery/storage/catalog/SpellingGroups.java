@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.peerquery.model.ValueType;
 
@@ -69,15 +69,19 @@ final class SpellingGroups {
     }
   }
 
-  /** Prefers the primary key if it starts with {@code parent}, since its index has that order. */
+  /**
+   * Prefers the primary key if it starts with {@code parent}, since its index has that order. A key
+   * can have invisible columns, which the table does not list.
+   */
   private static Source createSource(TableColumn parent, List<Settings.KeyPart> parts) {
-    List<TableColumn> primaryKey =
-        parent.table().primaryKey().stream()
-            .map(name -> Objects.requireNonNull(StoredTables.findColumn(parent.table(), name)))
-            .toList();
+    List<String> keyNames = parent.table().primaryKey();
+    List<TableColumn> primaryKey = new ArrayList<>();
+    for (String name : keyNames) {
+      Optional.ofNullable(StoredTables.findColumn(parent.table(), name)).ifPresent(primaryKey::add);
+    }
     return new Source(
         parent,
-        primaryKey.indexOf(parent) == 0
+        primaryKey.size() == keyNames.size() && primaryKey.indexOf(parent) == 0
             ? primaryKey
             : parts.stream().map(Settings.KeyPart::parent).toList());
   }

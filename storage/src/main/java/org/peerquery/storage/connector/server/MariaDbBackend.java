@@ -2,6 +2,9 @@ package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.peerquery.storage.connector.Jdbc;
 
 /**
@@ -9,8 +12,15 @@ import org.peerquery.storage.connector.Jdbc;
  * client's address and port must match too.
  */
 final class MariaDbBackend implements Dialect.Backend {
+  private static final int MYSQL_CANNOT_CONVERT_STRING_ERROR = 3854;
+  private static final Set<String> SENDING_STATES = Set.of("Writing to net", "Sending to client");
+
+  /** A row of the server's process list. */
+  private record ServerProcess(String id, String host, String command, String state) {}
+
   private final Dialect.ConnectionFactory factory;
-  private final String[] idAndHost;
+  private final String connectionId;
+  private final String host;
   private final ServerAddress address;
 
   /** The id for {@code KILL}. A proxy announces one of its own, and translates it. */
@@ -18,11 +28,8 @@ final class MariaDbBackend implements Dialect.Backend {
 
   MariaDbBackend(Connection connection, Dialect.ConnectionFactory factory) throws SQLException {
     this.factory = factory;
-    idAndHost =
-        Jdbc.queryRows(
-                connection,
-                "SELECT connection_id(), (SELECT host FROM information_schema.processlist WHERE id = connection_id())")
-            .getFirst();
+    connectionId = readConnectionId(connection);
+    host = findProcess(connection, connectionId).map(ServerProcess::host).orElse("");
     address = ServerAddress.readAddress(connection, "SELECT concat_ws(' ', @@hostname, @@port)");
     threadId = connection.unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
   }
@@ -31,9 +38,12 @@ final class MariaDbBackend implements Dialect.Backend {
   public boolean isStatementRunning() throws SQLException {
     try (Connection other = factory.openConnection()) {
       boolean isRunning =
-          hasProcess(
-              other,
-              "command <> 'Sleep' AND coalesce(state, '') NOT IN ('Writing to net', 'Sending to client')");
+          findOwnProcess(other)
+              .filter(
+                  process ->
+                      !process.command().equals("Sleep")
+                          && !SENDING_STATES.contains(process.state()))
+              .isPresent();
       if (!isRunning) {
         address.requireSameServer(other);
       }
@@ -44,18 +54,44 @@ final class MariaDbBackend implements Dialect.Backend {
   @Override
   public void cancelStatement() throws SQLException {
     try (Connection other = factory.openConnection()) {
-      if (hasProcess(other, "TRUE")) {
+      if (findOwnProcess(other).isPresent()) {
         Jdbc.executeSql(other, "KILL QUERY " + threadId);
       }
     }
   }
 
-  private boolean hasProcess(Connection other, String conditionSql) throws SQLException {
-    return !Jdbc.queryRows(
-            other,
-            "SELECT 1 FROM information_schema.processlist WHERE id = ? AND host = ? AND id <> connection_id() AND "
-                + conditionSql,
-            idAndHost)
-        .isEmpty();
+  private Optional<ServerProcess> findOwnProcess(Connection other) throws SQLException {
+    return readConnectionId(other).equals(connectionId)
+        ? Optional.empty()
+        : findProcess(other, connectionId).filter(process -> process.host().equals(host));
+  }
+
+  private static String readConnectionId(Connection connection) throws SQLException {
+    return Jdbc.queryColumn(connection, "SELECT connection_id()").getFirst();
+  }
+
+  /**
+   * MySQL cannot fill its table of processes while one of their statements has a character above
+   * U+FFFF. {@code SHOW} is only the fallback, since a proxy may answer it with its own sessions.
+   */
+  private static Optional<ServerProcess> findProcess(Connection connection, String id)
+      throws SQLException {
+    List<String[]> rows;
+    try {
+      rows =
+          Jdbc.queryRows(
+              connection,
+              "SELECT id, user, host, db, command, time, state FROM information_schema.processlist WHERE id = ?",
+              id);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MYSQL_CANNOT_CONVERT_STRING_ERROR) {
+        throw e;
+      }
+      rows = Jdbc.queryRows(connection, "SHOW PROCESSLIST");
+    }
+    return rows.stream()
+        .map(row -> new ServerProcess(row[0], row[2], row[4], row[6]))
+        .filter(process -> process.id().equals(id))
+        .findFirst();
   }
 }
