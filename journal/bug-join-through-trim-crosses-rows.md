@@ -5,9 +5,7 @@
 - **Cause:** The join compared no hidden keys. It also holds for unequal values, whose keys differ although the rows are meant to match.
 - **Fix:** A join of two linked text columns through `TRIM`, `UPPER`, `LOWER` or `REPLACE` also requires "equal hidden keys or unequal values". Subqueries have no inequality of two columns, so
   `BodyCompiler` writes it as `REPLACE(a, b, '') || REPLACE(b, a, '') <> ''`, which needs no new message. A join on a part of the key, as by `SUBSTR`, is meant to pair different records and stays by value.
-- **Left:** A key that is an integer in one column and text in the other. The mapping then writes `shelfmark` and `CAST(shelfmark AS TEXT)`, which `KeyClassifier` takes for two expressions, so the key groups
-  by value and no join can tell the rows apart. Ignoring the cast in a key's arguments would part `'7'` from the 7 of another use, and lose rows; that was reasoned, not built.
-  `CaseFilesTest.joinThroughACastBetweenTypesKeepsRowsApart` is expected to fail.
+- **Left:** A key that is an integer in one column and text in the other. [A later fix](bug-join-through-cast-crosses-rows.md) covers it.
 - **Test:** The cases `key_join_through_one_way_function` and `key_join_matches_other_spellings`.
 - **Script:** The saves and queries of those cases on processes.
 - **Cost:** Each such join has two alternatives in the plan. Not timed.

@@ -1,10 +1,12 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout.Kind;
 import org.peerquery.model.ColumnId;
@@ -31,6 +33,9 @@ final class BodyCompiler {
   /** The entries of {@code select}, followed by those of {@link #addOptionalEntry}. */
   private final List<Select.From> entries = new ArrayList<>();
 
+  /** The indexes of the {@link #entries} whose conditions stay as they are. */
+  private final BitSet valueJoinIndexes = new BitSet();
+
   /**
    * Creates the compiler for {@code select}, which reads the union of all paths if {@code
    * readsUnion}, and otherwise one path whose last mapping has {@code pathLinks}.
@@ -48,10 +53,13 @@ final class BodyCompiler {
     if (select.storedOnly()) {
       return new Select(compiled, select.where(), select.outputs(), true);
     }
-    for (int index = 0; index < (readsUnion ? entries : select.from()).size(); index++) {
+    for (int index = 0; index < entries.size(); index++) {
       Select.From from = entries.get(index);
-      compiled.set(
-          index, new Select.From(from.tableIndex(), from.optional(), compileCondition(from.on())));
+      if (!valueJoinIndexes.get(index)) {
+        compiled.set(
+            index,
+            new Select.From(from.tableIndex(), from.optional(), compileCondition(from.on())));
+      }
     }
     return new Select(compiled, compileCondition(select.where()), select.outputs(), false);
   }
@@ -64,12 +72,15 @@ final class BodyCompiler {
   }
 
   /**
-   * Appends a {@code LEFT JOIN} that compares published values within one path, and returns its
-   * {@code FROM} index, which is also the argument of {@code createCondition}.
+   * Appends a {@code LEFT JOIN} within one path, and returns its {@code FROM} index, which is also
+   * the argument of {@code createCondition}. On one path it compares hidden keys only if {@code
+   * comparesKeys}.
    */
-  int addOptionalEntry(int tableIndex, IntFunction<Condition> createCondition) {
+  int addOptionalEntry(
+      int tableIndex, boolean comparesKeys, IntFunction<Condition> createCondition) {
     int fromIndex = entries.size();
     entries.add(new Select.From(tableIndex, true, createCondition.apply(fromIndex)));
+    valueJoinIndexes.set(fromIndex, !comparesKeys && !readsUnion);
     return fromIndex;
   }
 
@@ -143,32 +154,54 @@ final class BodyCompiler {
     if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::isIdentity)
             instanceof Condition.Equal(ColumnRef left, ColumnRef right)
         && links.linksColumns(getColumnId(left), getColumnId(right))) {
-      return new Condition.And(List.of(equality, equateHiddenColumns(Kind.KEY, left, right)));
+      Condition sameKey = equateKeys(left, right);
+      // Only a bare equality of local columns keeps both entries on one path.
+      return new Condition.And(
+          List.of(
+              sameKey instanceof Condition.Or ? restrictToOnePath(equality) : equality, sameKey));
     }
     Condition byValue = restrictToOnePath(equality);
     if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::normalizesSpelling)
             instanceof Condition.Equal(ColumnRef left, ColumnRef right)
         && left.fromIndex() != right.fromIndex()
-        && links.linksColumns(getColumnId(left), getColumnId(right))
-        && isText(left)
-        && isText(right)) {
-      Condition keyEquality = equateHiddenColumns(Kind.KEY, left, right);
+        && links.linksColumns(getColumnId(left), getColumnId(right))) {
+      Condition inequality = createTextInequality(readText(left), readText(right));
       return new Condition.And(
-          List.of(
-              byValue, new Condition.Or(List.of(keyEquality, createTextInequality(left, right)))));
+          List.of(byValue, new Condition.Or(List.of(equateKeys(left, right), inequality))));
     }
     return byValue;
   }
 
-  private boolean isText(ColumnRef column) {
-    return layout.getPublishedLayout().getColumn(getColumnId(column)).type() == ValueType.TEXT;
+  ValueType getType(ColumnRef column) {
+    return layout.getExtendedLayout().getColumn(getColumnId(column)).type();
+  }
+
+  /** Returns the text of {@code column}, which is NULL for a key unless the column is text. */
+  Expression readText(ColumnRef column) {
+    return KeyTexts.convertToText(column, getType(column));
+  }
+
+  /**
+   * Equates the hidden keys of two linked columns. In a stored row those are the published values,
+   * whose types can differ.
+   */
+  private Condition equateKeys(ColumnRef left, ColumnRef right) {
+    Condition keyEquality = equateHiddenColumns(Kind.KEY, left, right);
+    return KeyTexts.requiresCast(Stream.of(getType(left), getType(right)))
+        ? new Condition.Or(
+            List.of(
+                keyEquality,
+                new Condition.Equal(
+                    readText(getHiddenColumn(Kind.KEY, left)),
+                    readText(getHiddenColumn(Kind.KEY, right)))))
+        : keyEquality;
   }
 
   /**
    * Returns {@code left <> right} in functions that peers of all releases evaluate. Removing each
    * text from the other leaves nothing only if each is a repetition of the other, and so equal.
    */
-  private static Condition createTextInequality(ColumnRef left, ColumnRef right) {
+  private static Condition createTextInequality(Expression left, Expression right) {
     Expression empty = new Expression.Literal("");
     Expression remainders =
         new Expression.Call(
@@ -212,8 +245,7 @@ final class BodyCompiler {
             && rightValue instanceof Expression.Call rightCall
             && leftCall.function().equals(rightCall.function())
             && leftCall.arguments().size() == 1
-            && (leftCall.function() instanceof ValueFunction.Cast
-                || leftCall.function() instanceof ValueFunction.FormatText)
+            && leftCall.function() instanceof ValueFunction.FormatText
         ? removeInjectiveCalls(
             leftCall.arguments().getFirst(), rightCall.arguments().getFirst(), isSkipped)
         : new Condition.Equal(leftValue, rightValue);
@@ -226,9 +258,10 @@ final class BodyCompiler {
         : expression;
   }
 
-  /** Returns whether {@code call} returns its argument or NULL. */
+  /** Returns whether {@code call} returns a value with the text of its argument, or NULL. */
   private static boolean isIdentity(Expression.Call call) {
     return call.function() instanceof ValueFunction.NullIf
+        || call.function() instanceof ValueFunction.Cast
         || call.function().equals(new ValueFunction.FormatText(List.of("", "")));
   }
 
@@ -236,7 +269,7 @@ final class BodyCompiler {
    * Returns whether {@code call} returns a spelling of its whole first argument, or NULL. A join on
    * a part, as by {@code SUBSTR}, is meant to pair different records.
    */
-  private static boolean normalizesSpelling(Expression.Call call) {
+  static boolean normalizesSpelling(Expression.Call call) {
     return isIdentity(call) || SPELLING_FUNCTIONS.contains(call.function());
   }
 

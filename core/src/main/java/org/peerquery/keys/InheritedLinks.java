@@ -40,7 +40,7 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
       if (signature == null) {
         keys.add(key);
       } else {
-        copiedKeys.merge(signature, key, (first, _) -> first.addUses(key.getUses()));
+        copiedKeys.merge(signature, key, (first, _) -> first.addUses(key.getUses(), targetLayout));
       }
     }
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
@@ -50,7 +50,9 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
             .filter(copiedKeys::containsKey)
             .findFirst()
             .ifPresent(
-                signature -> copiedKeys.computeIfPresent(signature, (_, key) -> key.addUses(uses)));
+                signature ->
+                    copiedKeys.computeIfPresent(
+                        signature, (_, key) -> key.addUses(uses, targetLayout)));
       }
       for (MappingKey key : copiedKeys.values()) {
         links = links.linkColumns(key.getUses().stream().map(KeyUse::getTargetColumn).toList());
@@ -94,7 +96,7 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
       }
       signatures.add(
           Expressions.mapLeaves(
-              use.computeSignature().getFirst(),
+              use.computeSignature(List.of(use.getOutput())).getFirst(),
               leaf -> {
                 if (!(leaf instanceof ColumnRef(int tableIndex, int columnIndex))) {
                   return leaf;

@@ -52,7 +52,10 @@ public final class KeyClassifier {
     }
     KeyClassifier classifier = new KeyClassifier(mapping, sourceLayout, targetLayout, links);
     return usesByLabel.entrySet().stream()
-        .map(entry -> classifier.classifyKey(entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                classifier.classifyKey(
+                    entry.getKey(), KeyUse.unifyTypes(entry.getValue(), targetLayout)))
         .toList();
   }
 
@@ -77,6 +80,7 @@ public final class KeyClassifier {
   private KeyClause selectClause(List<KeyUse> uses, List<List<KeyUse>> groups) {
     List<Integer> tableIndexes = uses.getFirst().listTableIndexes();
     if (keyMode == KeyMode.BY_VALUE
+        || !uses.getFirst().canStandForRows(keyMode)
         || uses.stream().anyMatch(use -> use.rule().valueKeyColumns().contains(use.column()))
         || uses.stream().anyMatch(use -> !use.listTableIndexes().equals(tableIndexes))) {
       return KeyClause.VALUE;
@@ -86,7 +90,7 @@ public final class KeyClassifier {
     }
     Predicate<List<KeyUse>> qualifies =
         keyMode == KeyMode.BY_ROW
-            ? group -> splitsRow(group) || splitsColumns(group)
+            ? group -> splitsRow(group) || splitsColumns(group, true)
             : group -> splitsRow(group) && !spreadsRecord(group);
     if (!groups.stream().allMatch(qualifies)) {
       return KeyClause.VALUE;
@@ -109,19 +113,21 @@ public final class KeyClassifier {
   /** Returns whether a parent rule and another rule make the key from the same shared columns. */
   private boolean splitsRow(List<KeyUse> group) {
     return hasSeveralRules(group)
-        && group.stream().allMatch(use -> use.readsSharedColumns(sourceLayout, keyMode))
+        && group.stream().allMatch(use -> use.readsSharedColumns(sourceLayout))
         && group.stream().anyMatch(this::isParent);
   }
 
   /**
-   * Returns whether two rules make the key from the same shared columns of one source row, and each
-   * writes a column of that row that the other lacks. Only the key then links those columns.
+   * Returns whether two rules make the key from the same shared columns, and each writes a column
+   * of the key's rows that the other lacks. Only the key then links those columns. If {@code
+   * includesJoinedRows}, one of the two columns can belong to another row.
    */
-  private boolean splitsColumns(List<KeyUse> group) {
-    record Projection(Set<Integer> columns, Map<Integer, Object> requiredValues) {
+  private boolean splitsColumns(List<KeyUse> group, boolean includesJoinedRows) {
+    record Projection(Set<KeyUse.RowColumn> columns, Map<KeyUse.RowColumn, Object> requiredValues) {
       boolean complements(Projection other) {
         return !columns.containsAll(other.columns)
-            && !other.columns.containsAll(columns)
+            && columns.stream()
+                .anyMatch(column -> column.keyRowIndex() >= 0 && !other.columns.contains(column))
             && requiredValues.entrySet().stream()
                 .allMatch(
                     entry ->
@@ -132,12 +138,15 @@ public final class KeyClassifier {
                                     entry.getKey(), entry.getValue())));
       }
     }
-    if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout, keyMode)) {
+    if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout)) {
       return false;
     }
     List<Projection> projections =
         group.stream()
-            .map(use -> new Projection(use.collectWrittenColumns(), use.collectRequiredValues()))
+            .map(
+                use ->
+                    new Projection(
+                        use.collectWrittenColumns(includesJoinedRows), use.collectRequiredValues()))
             .distinct()
             .toList();
     return projections.stream().anyMatch(each -> projections.stream().anyMatch(each::complements));
@@ -218,12 +227,15 @@ public final class KeyClassifier {
   private boolean isAmbiguous(List<KeyUse> group) {
     KeyUse use = group.getFirst();
     List<ColumnId> columns = use.listSourceColumns();
-    if (identifiesRow(use) || !(splitsRow(group) || splitsColumns(group))) {
+    if (identifiesRow(use) || !(splitsRow(group) || splitsColumns(group, false))) {
       return false;
     }
     boolean splitsParent =
-        group.stream().anyMatch(each -> each.writesRowKey(targetLayout)) && splitsColumns(group);
-    if (columns.stream().anyMatch(sourceLayout::isNaturalKey)) {
+        group.stream().anyMatch(each -> each.writesRowKey(targetLayout))
+            && splitsColumns(group, false);
+    if (use.findFromIndex() < 0
+        ? use.determinesRows(sourceLayout)
+        : columns.stream().anyMatch(sourceLayout::isNaturalKey)) {
       return splitsParent && keyMode == KeyMode.BY_ROW;
     }
     // A foreign key names a row of another table, unless the rows that hold it get it as their key.
@@ -243,7 +255,10 @@ public final class KeyClassifier {
         .filter(
             uses ->
                 uses.stream()
-                    .allMatch(use -> use.readsSharedColumns(sourceLayout, mapping.keyMode())))
+                    .allMatch(
+                        use ->
+                            use.canStandForRows(mapping.keyMode())
+                                && use.readsSharedColumns(sourceLayout)))
         .flatMap(List::stream)
         .toList();
   }

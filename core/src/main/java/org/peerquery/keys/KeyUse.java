@@ -18,6 +18,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
+import org.peerquery.model.ValueType;
 
 /**
  * An output of a rule that is a {@code MAKE_KEY}, or a value for a natural key or for a column that
@@ -25,8 +26,17 @@ import org.peerquery.model.Select;
  *
  * @param ruleIndex the index of {@code rule} in its mapping, which tells equal rules apart
  * @param column the index of the target column
+ * @param valueType the type of the value, which stands for its text, or {@code TEXT} if all uses of
+ *     the key compare without a cast
  */
-public record KeyUse(int ruleIndex, Rule rule, int column) {
+public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) {
+  /**
+   * A source column, comparable between the uses of one key.
+   *
+   * @param keyRowIndex the index of its row among those that the arguments read, or -1
+   */
+  record RowColumn(int keyRowIndex, ColumnId id) {}
+
   /** Lists the outputs of {@code mapping} that could be uses, which are all but NULL. */
   static List<KeyUse> listOutputs(Mapping mapping) {
     List<KeyUse> uses = new ArrayList<>();
@@ -34,11 +44,32 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
       Rule rule = mapping.rules().get(ruleIndex);
       for (int column = 0; column < rule.select().outputs().size(); column++) {
         if (!rule.select().outputs().get(column).equals(Expression.NULL)) {
-          uses.add(new KeyUse(ruleIndex, rule, column));
+          uses.add(new KeyUse(ruleIndex, rule, column, ValueType.TEXT));
         }
       }
     }
     return uses;
+  }
+
+  /**
+   * Returns {@code uses} of one key, with comparable arguments although their columns' types
+   * differ.
+   */
+  static List<KeyUse> unifyTypes(List<KeyUse> uses, Layout targetLayout) {
+    List<KeyUse> typedUses =
+        uses.stream()
+            .map(
+                use ->
+                    new KeyUse(
+                        use.ruleIndex,
+                        use.rule,
+                        use.column,
+                        targetLayout.getColumn(use.getTargetColumn()).type()))
+            .toList();
+    return !uses.getFirst().isMakeKey()
+            && KeyTexts.requiresCast(typedUses.stream().map(KeyUse::valueType))
+        ? typedUses
+        : uses;
   }
 
   /** Groups {@code uses} by the source expressions that they make their key from. */
@@ -69,7 +100,9 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
 
   /** Returns the arguments of the {@code MAKE_KEY}, or else the value. */
   public List<Expression> getArguments() {
-    return listKeyArguments(rule.select(), List.of(column));
+    return getOutput() instanceof Expression.MakeKey key
+        ? key.arguments()
+        : List.of(KeyTexts.convertToText(getOutput(), valueType));
   }
 
   /**
@@ -143,15 +176,34 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
                 .allMatch(index -> arguments.contains(new Expression.ColumnRef(fromIndex, index))));
   }
 
-  /**
-   * Returns whether the arguments read shared columns alone. Unless {@code keyMode} is {@code
-   * BY_ROW}, those must belong to one row.
-   */
-  boolean readsSharedColumns(Layout sourceLayout, KeyMode keyMode) {
-    int entryCount = listTableIndexes().size();
-    return (entryCount == 1 || (entryCount > 1 && keyMode == KeyMode.BY_ROW))
+  /** Returns whether the arguments read shared columns alone. */
+  boolean readsSharedColumns(Layout sourceLayout) {
+    return !listTableIndexes().isEmpty()
         && getArguments().stream().noneMatch(Expression.WholeRow.class::isInstance)
         && listSourceColumns().stream().noneMatch(id -> sourceLayout.getColumn(id).local());
+  }
+
+  /**
+   * Returns whether the arguments read one row, or {@code keyMode} lets a key stand for several.
+   */
+  boolean canStandForRows(KeyMode keyMode) {
+    return findFromIndex() >= 0 || keyMode == KeyMode.BY_ROW;
+  }
+
+  /**
+   * Returns whether the source's primary and natural keys lead from the arguments to all rows that
+   * they read.
+   */
+  boolean determinesRows(Layout sourceLayout) {
+    List<Expression> references = new ArrayList<>();
+    for (Expression.ColumnRef column : Expressions.listColumns(getArguments())) {
+      references.add(
+          sourceLayout.isNaturalKey(locateColumn(column).id())
+              ? new Expression.WholeRow(column.fromIndex())
+              : column);
+    }
+    return RowDependencies.listDeterminedEntries(references, getSelect(), sourceLayout)
+        .containsAll(Expressions.listFromIndexes(getArguments()));
   }
 
   /** Returns whether the rule writes this key as its row's key, and another source column. */
@@ -165,28 +217,35 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
         || targetLayout.isNaturalKey(getTargetColumn());
   }
 
-  /** Returns the other columns of the key's source row that the rule writes. */
-  Set<Integer> collectWrittenColumns() {
-    int fromIndex = findFromIndex();
+  /**
+   * Returns the other source columns that the rule writes: those of the key's rows, or also those
+   * of other rows if {@code includesJoinedRows}.
+   */
+  Set<RowColumn> collectWrittenColumns(boolean includesJoinedRows) {
     return Expressions.listColumns(listAttributes()).stream()
-        .filter(attribute -> attribute.fromIndex() == fromIndex)
-        .map(Expression.ColumnRef::columnIndex)
+        .map(this::locateColumn)
+        .filter(column -> includesJoinedRows || column.keyRowIndex() >= 0)
         .collect(Collectors.toSet());
   }
 
-  /** Returns, by column, the literals that the rule requires in the key's source row. */
-  Map<Integer, Object> collectRequiredValues() {
-    int fromIndex = findFromIndex();
-    Map<Integer, Object> values = new HashMap<>();
+  /** Returns, by column, the literals that the rule requires in the key's source rows. */
+  Map<RowColumn, Object> collectRequiredValues() {
+    Map<RowColumn, Object> values = new HashMap<>();
     for (Condition conjunct : Conditions.listConjuncts(getSelect())) {
       if (conjunct
               instanceof Condition.Compare(Expression.ColumnRef operand, var operator, var value)
           && operator == Condition.ComparisonOperator.EQUAL
-          && operand.fromIndex() == fromIndex) {
-        values.put(operand.columnIndex(), value);
+          && locateColumn(operand).keyRowIndex() >= 0) {
+        values.put(locateColumn(operand), value);
       }
     }
     return values;
+  }
+
+  private RowColumn locateColumn(Expression.ColumnRef column) {
+    return new RowColumn(
+        Expressions.listFromIndexes(getArguments()).indexOf(column.fromIndex()),
+        new ColumnId(getTableIndex(column.fromIndex()), column.columnIndex()));
   }
 
   /** Returns whether the rule joins the key's table to itself on a column of the key. */

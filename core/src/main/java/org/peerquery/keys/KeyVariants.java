@@ -1,6 +1,7 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueType;
 
 /** Builds the keys that the uses of one {@link MappingKey} make under its clause. */
 final class KeyVariants {
@@ -36,9 +38,12 @@ final class KeyVariants {
   /** Whether every use reads the same natural keys of the source, and so keeps their rows apart. */
   private final boolean inheritsKeys;
 
+  /** Whether a use reads a natural key of the source through a function such as {@code TRIM}. */
+  private final boolean normalizesLinks;
+
   /**
    * The first use of each group that reads a natural key of the source, if the groups differ in
-   * those keys. Otherwise empty.
+   * those keys, or {@link #normalizesLinks}. Otherwise empty.
    */
   private final List<KeyUse> linkedUses;
 
@@ -51,9 +56,14 @@ final class KeyVariants {
     this.targetLayout = targetLayout;
     this.bodies = bodies;
     this.tracksRecords = tracksRecords;
+    normalizesLinks =
+        key.getClause() == KeyClause.VALUE && key.getUses().stream().anyMatch(this::normalizesLink);
     inheritsKeys =
         key.getGroups().stream().map(group -> listLinks(group.getFirst())).distinct().count() == 1;
-    linkedUses = inheritsKeys || key.getClause() != KeyClause.VALUE ? List.of() : listLinkedUses();
+    linkedUses =
+        (inheritsKeys && !normalizesLinks) || key.getClause() != KeyClause.VALUE
+            ? List.of()
+            : listLinkedUses();
   }
 
   private List<KeyUse> listLinkedUses() {
@@ -62,6 +72,8 @@ final class KeyVariants {
         .stream()
         .map(List::getFirst)
         .filter(use -> !listLinks(use).isEmpty())
+        // The other uses look up spellings in the first, which should have one row for each key.
+        .sorted(Comparator.comparing(use -> normalizesLinks && !use.writesRowKey(targetLayout)))
         .toList();
   }
 
@@ -75,38 +87,86 @@ final class KeyVariants {
   /** Lists the variants of {@code use}, in one order for all uses with {@code lookupParent}. */
   List<Variant> listVariants(KeyUse use, @Nullable KeyUse lookupParent) {
     if (!linkedUses.isEmpty() && bodies.apply(use).canReadLinkedRows()) {
-      return listMixedKeys(use).stream().map(each -> new Variant(each, List.of(), false)).toList();
+      return listValueVariants(use, listMixedKeys(use));
     }
     List<Expression> arguments = listArguments(use);
     return lookupParent == null
-        ? List.of(new Variant(new Expression.MakeKey(key.getLabel(), arguments), List.of(), false))
+        ? listValueVariants(use, List.of(new Expression.MakeKey(key.getLabel(), arguments)))
         : listLookupVariants(use, lookupParent, arguments);
+  }
+
+  /**
+   * Returns a variant for each of {@code keys}. The hidden keys of stored rows are their values, so
+   * where the types of those differ, each key is also made from their texts.
+   */
+  private List<Variant> listValueVariants(KeyUse use, List<Expression.MakeKey> keys) {
+    List<Expression.MakeKey> allKeys = new ArrayList<>(keys);
+    BodyCompiler body = bodies.apply(use);
+    if (key.getClause() == KeyClause.VALUE && readsLinksOfSeveralTypes()) {
+      int valueCount = use.getArguments().size();
+      for (Expression.MakeKey each : keys) {
+        List<Expression> arguments = new ArrayList<>(each.arguments());
+        arguments
+            .subList(valueCount, arguments.size())
+            .replaceAll(hidden -> body.readText((ColumnRef) hidden));
+        if (arguments.size() > valueCount) {
+          allKeys.add(new Expression.MakeKey(each.label() + "#text", arguments));
+        }
+      }
+    }
+    return allKeys.stream().map(each -> new Variant(each, List.of(), false)).toList();
+  }
+
+  private boolean readsLinksOfSeveralTypes() {
+    Map<ColumnId, List<ValueType>> typesByLink = new HashMap<>();
+    for (List<KeyUse> group : key.getGroups()) {
+      BodyCompiler body = bodies.apply(group.getFirst());
+      for (ColumnRef column : listLinkedColumns(group.getFirst())) {
+        typesByLink
+            .computeIfAbsent(body.findLink(column), _ -> new ArrayList<>())
+            .add(body.getType(column));
+      }
+    }
+    return typesByLink.values().stream().anyMatch(types -> KeyTexts.requiresCast(types.stream()));
   }
 
   /**
    * Lists the keys of {@code use} where the uses differ in their links. Two uses with equal links
    * meet only on equal hidden keys, and any other two by value. There is a label for each of {@link
    * #linkedUses}. A use with other links gets the hidden keys for it from the source rows with its
-   * value, by a join that this method adds to its rule.
+   * value, by a join that this method adds to its rule. So does a use with equal links if either of
+   * the two normalizes a spelling. Rows then meet under the label of the first of their groups, so
+   * a use needs no later label with its links.
    */
   private List<Expression.MakeKey> listMixedKeys(KeyUse use) {
     List<ColumnId> links = listLinks(use);
     List<List<ColumnId>> linksByLabel = linkedUses.stream().map(this::listLinks).toList();
     List<Expression.MakeKey> ownKeys = new ArrayList<>();
     List<Expression.MakeKey> joinedKeys = new ArrayList<>();
+    int ownIndex =
+        linkedUses.stream().map(KeyUse::computeSignature).toList().indexOf(use.computeSignature());
     if (links.isEmpty()) {
       ownKeys.add(new Expression.MakeKey(key.getLabel(), use.getArguments()));
     }
     for (int index = 0; index < linkedUses.size(); index++) {
       String label = key.getLabel() + "#link" + index;
       List<ColumnId> labelLinks = linksByLabel.get(index);
+      KeyUse linked = linkedUses.get(index);
       if (labelLinks.equals(links)) {
-        ownKeys.add(new Expression.MakeKey(label, appendHiddenKeys(use, listLinkedColumns(use))));
+        if (!normalizesLinks || index <= ownIndex) {
+          List<ColumnRef> columns =
+              normalizesLink(use) || normalizesLink(linked)
+                  ? joinLinkedRow(use, linked)
+                  : listLinkedColumns(use);
+          // The first alternative must not be NULL where another one is not.
+          ownKeys.add(
+              normalizesLinks ? 0 : ownKeys.size(),
+              new Expression.MakeKey(label, appendHiddenKeys(use, columns)));
+        }
       } else if (links.isEmpty()
           || linksByLabel.indexOf(labelLinks) < linksByLabel.indexOf(links)) {
         joinedKeys.add(
-            new Expression.MakeKey(
-                label, appendHiddenKeys(use, joinLinkedRow(use, linkedUses.get(index)))));
+            new Expression.MakeKey(label, appendHiddenKeys(use, joinLinkedRow(use, linked))));
       }
     }
     ownKeys.addAll(joinedKeys);
@@ -115,7 +175,8 @@ final class KeyVariants {
 
   /**
    * Joins to the rule of {@code use} the rows from which {@code linked} makes equal linked
-   * arguments. Returns the linked columns of the new entries.
+   * arguments. If both have the same links, the join keeps rows with one spelling apart. Returns
+   * the linked columns of the new entries.
    */
   private List<ColumnRef> joinLinkedRow(KeyUse use, KeyUse linked) {
     Map<Integer, Integer> addedIndexes = new HashMap<>();
@@ -130,6 +191,7 @@ final class KeyVariants {
           .apply(use)
           .addOptionalEntry(
               linked.getTableIndex(fromIndex),
+              listLinks(use).equals(listLinks(linked)),
               entry -> {
                 addedIndexes.put(fromIndex, entry);
                 return createJoinCondition(equalities, fromIndex, addedIndexes);
@@ -231,7 +293,9 @@ final class KeyVariants {
     return listLinkedColumns(use).stream().map(bodies.apply(use)::findLink).toList();
   }
 
-  /** Lists the columns of source natural keys that {@code use} reads bare or reversibly. */
+  /**
+   * Lists the columns of source natural keys that {@code use} reads bare, reversibly or normalized.
+   */
   private List<ColumnRef> listLinkedColumns(KeyUse use) {
     return use.getArguments().stream()
         .flatMap(argument -> listLinkedColumns(use, argument).stream())
@@ -240,7 +304,8 @@ final class KeyVariants {
 
   private List<ColumnRef> listLinkedColumns(KeyUse use, Expression argument) {
     if (!isReversible(argument)) {
-      return List.of();
+      ColumnRef normalized = normalizesLinks ? findNormalizedLink(use, argument) : null;
+      return normalized == null ? List.of() : List.of(normalized);
     }
     // A repeated column counts each time, to match a use that fills those placeholders from two
     // rows.
@@ -249,6 +314,27 @@ final class KeyVariants {
         .map(ColumnRef.class::cast)
         .filter(column -> bodies.apply(use).findLink(column) != null)
         .toList();
+  }
+
+  private boolean normalizesLink(KeyUse use) {
+    return use.getArguments().stream()
+        .anyMatch(argument -> findNormalizedLink(use, argument) != null);
+  }
+
+  /** Returns the linked column of which {@code argument} is an irreversible spelling, or null. */
+  private @Nullable ColumnRef findNormalizedLink(KeyUse use, Expression argument) {
+    Expression value = argument;
+    while (value instanceof Expression.Call call
+        && (BodyCompiler.normalizesSpelling(call)
+            || call.function() instanceof ValueFunction.FormatText)) {
+      value = call.arguments().getFirst();
+    }
+    return value instanceof ColumnRef column
+            && !isReversible(argument)
+            && Expressions.listReferences(List.of(argument)).size() == 1
+            && bodies.apply(use).findLink(column) != null
+        ? column
+        : null;
   }
 
   static boolean isReversible(Expression expression) {

@@ -3,6 +3,7 @@ package org.peerquery.keys;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.Layout;
 
 /** One label or natural key of a mapping, with the clause that applies to it. */
 public final class MappingKey {
@@ -67,12 +68,14 @@ public final class MappingKey {
   }
 
   /** Returns this key as also made by {@code uses}, whose source rows meet only under clause 4. */
-  MappingKey addUses(List<KeyUse> uses) {
+  MappingKey addUses(List<KeyUse> uses, Layout targetLayout) {
     return new MappingKey(
         label,
         description,
         KeyClause.VALUE,
         ambiguous,
-        KeyUse.groupBySignature(Stream.concat(getUses().stream(), uses.stream()).toList()));
+        KeyUse.groupBySignature(
+            KeyUse.unifyTypes(
+                Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)));
   }
 }

@@ -7,10 +7,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.reference.CaseFile;
@@ -52,12 +50,6 @@ final class CaseFilesTest {
   Stream<DynamicTest> plannerAndExecutorGiveTheExpectedRowsCompletely() {
     return CaseFile.readAllCases().stream()
         .map(caseFile -> dynamicTest(caseFile.name(), () -> assertCompleteRows(caseFile)));
-  }
-
-  @Test
-  @ExpectedToFail("a key that one rule writes through a cast and another without groups by value")
-  void joinThroughACastBetweenTypesKeepsRowsApart() {
-    assertCompleteRows(CaseFile.readCase(Path.of("testing/cases/open/key_join_through_cast.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {

@@ -10,17 +10,14 @@ import org.peerquery.keys.KeyClassifier;
 import org.peerquery.keys.KeyClause;
 import org.peerquery.keys.KeyUse;
 import org.peerquery.keys.MappingKey;
-import org.peerquery.model.Condition;
-import org.peerquery.model.Conditions;
+import org.peerquery.keys.RowDependencies;
 import org.peerquery.model.Expression;
-import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
-import org.peerquery.model.Select;
 
 /** Finds the keys for which a mapping has to say, or should confirm, which rows they group. */
 final class KeyCheck {
@@ -130,44 +127,14 @@ final class KeyCheck {
                 .<Object>map(output -> output instanceof Expression.MakeKey key ? key.label() : "")
                 .toList();
         if (!keyForms.add(labels)
-            || !determinesAllRows(Expressions.listReferences(outputs), rule.select(), source)) {
+            || RowDependencies.listDeterminedEntries(
+                        Expressions.listReferences(outputs), rule.select(), source)
+                    .size()
+                < rule.select().from().size()) {
           return false;
         }
       }
     }
     return true;
-  }
-
-  /**
-   * Returns whether {@code references} lead, by joins on primary keys, to one row of each table.
-   */
-  private static boolean determinesAllRows(
-      List<Expression> references, Select select, Layout layout) {
-    Set<Expression> known = new HashSet<>(references);
-    int knownCount;
-    do {
-      knownCount = known.size();
-      for (int index = 0; index < select.from().size(); index++) {
-        int fromIndex = index;
-        List<Integer> primaryKey = Selects.getTable(select, layout, fromIndex).primaryKey();
-        if (!primaryKey.isEmpty()
-            && primaryKey.stream()
-                .allMatch(column -> known.contains(new ColumnRef(fromIndex, column)))) {
-          known.add(new Expression.WholeRow(fromIndex));
-        }
-      }
-      for (Condition conjunct : Conditions.listConjuncts(select)) {
-        if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
-            && (isKnown(left, known) || isKnown(right, known))) {
-          known.addAll(List.of(left, right));
-        }
-      }
-    } while (known.size() > knownCount);
-    return known.stream().filter(Expression.WholeRow.class::isInstance).count()
-        == select.from().size();
-  }
-
-  private static boolean isKnown(ColumnRef column, Set<Expression> known) {
-    return known.contains(column) || known.contains(new Expression.WholeRow(column.fromIndex()));
   }
 }

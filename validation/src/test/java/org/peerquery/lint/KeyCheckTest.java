@@ -31,6 +31,29 @@ final class KeyCheckTest {
   }
 
   @Test
+  void refusesAKeyFromJoinedTablesUntilTheMappingDecides() {
+    String rules = addFondsPeer("f.code, l.box");
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
+    assertThat(graph.saveMapping("SET KEYS BY ROW;" + rules)).isEmpty();
+    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + rules)).isEmpty();
+  }
+
+  /** Returns a mapping from the new peer that makes its key from {@code keyArguments}. */
+  private String addFondsPeer(String keyArguments) {
+    graph.addPeers("p", "fonds: id, code", "letter: id, fonds_id fonds, box, title, sender");
+    return """
+        INSERT INTO n.item (id, title) SELECT MAKE_KEY('item', %1$s), l.title FROM %2$s;
+        INSERT INTO n.writer (item_id, name) SELECT MAKE_KEY('item', %1$s), l.sender FROM %2$s
+        """
+        .formatted(keyArguments, "p.letter l JOIN p.fonds f ON f.id = l.fonds_id");
+  }
+
+  @Test
+  void acceptsAKeyFromJoinedTablesThatHasAPrimaryKey() {
+    assertThat(graph.saveMapping(addFondsPeer("f.code, l.id"))).isEmpty();
+  }
+
+  @Test
   void reportsAnAmbiguousKeyThatThePreviousVersionHad() {
     // The refused mapping stays in the test graph, as one that was loaded without this check.
     assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS)).hasMessageContaining("ambiguous_key");

@@ -125,7 +125,7 @@ final class CompiledMapping {
   private boolean mixesFunctionsInKey(List<KeyedRule> rules) {
     Map<String, List<List<ValueFunction>>> functionsByLabel = new HashMap<>();
     for (KeyedRule rule : rules) {
-      for (Expression output : rule.select().outputs()) {
+      for (Expression output : rule.listOutputs()) {
         if (output instanceof Expression.MakeKey key
             && key.arguments().stream().anyMatch(argument -> isHidden(argument, rule.select()))) {
           List<List<ValueFunction>> functions =
