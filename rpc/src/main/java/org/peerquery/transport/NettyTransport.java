@@ -28,6 +28,8 @@ import org.peerquery.security.Identity;
  */
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final long REPLY_BUDGET_BYTES = 32 << 20;
+  private static final long SLOW_REPLY_BUDGET_BYTES =
+      Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final TransportContext context;
   private final Connector connector;
@@ -56,7 +58,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new TrafficMeter(),
             new TlsBuffers(),
             new FragmentCodec(),
-            new ReplyBudget(REPLY_BUDGET_BYTES),
+            new ReplyBudget(REPLY_BUDGET_BYTES, SLOW_REPLY_BUDGET_BYTES),
             new MismatchLog());
     server = new TransportServer(context, acceptor, this::getGateway);
     dialer = new Dialer(context, this, egress);
