@@ -20,8 +20,16 @@ final class ReplicaSelector {
   private static final int HEDGE_DELAY_FACTOR = 3;
   private static final double LATENCY_WEIGHT = 0.002;
 
+  /**
+   * The limit for each {@link #PENALTY_NANOS}. An outage needs few, since a replica that has lost
+   * to a hedge is then avoided. In an overload every read is slow, and hedges would sustain it.
+   */
+  static final int MAX_FORCED_HEDGE_COUNT = 2_000;
+
   private final Map<String, Long> failureNanos = new HashMap<>();
   private double meanLatencyNanos;
+  private long forcedHedgeStartNanos;
+  private int forcedHedgeCount;
 
   /**
    * Returns the first of the owner and the holders that has no recent failure, or else the one with
@@ -47,6 +55,19 @@ final class ReplicaSelector {
       }
     }
     return best;
+  }
+
+  /** Returns whether one query may hedge {@code readCount} reads although most are slow. */
+  boolean reserveForcedHedges(int readCount, long nowNanos) {
+    if (forcedHedgeCount == 0 || nowNanos - forcedHedgeStartNanos > PENALTY_NANOS) {
+      forcedHedgeStartNanos = nowNanos;
+      forcedHedgeCount = 0;
+    }
+    if (forcedHedgeCount >= MAX_FORCED_HEDGE_COUNT) {
+      return false;
+    }
+    forcedHedgeCount += readCount;
+    return true;
   }
 
   void recordFailure(String replica) {

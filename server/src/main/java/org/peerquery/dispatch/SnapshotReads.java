@@ -98,8 +98,8 @@ final class SnapshotReads {
   }
 
   /**
-   * After {@code forcedDelayMillis} it hedges however many reads are slow, since the outage of a
-   * site silences many replicas at once.
+   * After {@code forcedDelayMillis} it hedges however many reads are slow, up to the coordinator's
+   * limit, since the outage of a site silences many replicas at once.
    */
   private void scheduleHedge(long delayMillis, long forcedDelayMillis) {
     boolean isForced = forcedDelayMillis <= delayMillis;
@@ -107,9 +107,9 @@ final class SnapshotReads {
       collector.scheduleTask(
           () -> {
             List<Read> slowReads = reads.stream().filter(this::canHedge).toList();
-            if (isForced
-                || slowReads.size()
-                    <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)) {
+            if (slowReads.size() <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)
+                || (isForced
+                    && replicas.reserveForcedHedges(slowReads.size(), System.nanoTime()))) {
               dispatch.counters().hedged.add(slowReads.size());
               sendReads(slowReads);
             }

@@ -12,12 +12,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +170,44 @@ class SnapshotReadsTest {
             .join();
 
     assertThat(results).hasSize(4).containsOnly(createResult(1, "Kant"));
+  }
+
+  @Test
+  void overloadDoesNotHedgeEveryRead() {
+    MirrorSet holders = new MirrorSet(List.of("p7"), List.of("p7"), 0);
+    Map<String, Manifest> manifests = new HashMap<>();
+    List<PeerSubquery> subqueries = new ArrayList<>();
+    for (int index = 3; index <= 6; index++) {
+      String owner = "p" + index;
+      network.addSnapshot(index, owner, 1, (_, _) -> {});
+      network.addSnapshot(7, owner, 1, (_, _) -> {});
+      manifests.put(
+          owner, Manifest.createDraft(owner, 1, 1, 0, 0, holders).assignVersion(1, false));
+      subqueries.addAll(Collections.nCopies(100, new PeerSubquery(owner, SUBQUERY, List.of())));
+    }
+    Dispatcher dispatcher = network.getDispatcher().pinManifests(new Manifests(1, manifests));
+
+    IntStream.range(0, 10)
+        .mapToObj(
+            index ->
+                dispatcher.dispatchSubqueries(
+                    TestNetwork.ASKER,
+                    subqueries,
+                    Subqueries.selectValue(0, "Kant " + index),
+                    Deadline.afterMillis(3_000)))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(((ScreeningDispatcher) dispatcher).counters().hedged.sum())
+        .isLessThan(ReplicaSelector.MAX_FORCED_HEDGE_COUNT + subqueries.size());
+  }
+
+  @Test
+  void limitOfForcedHedgesIsRenewedWhenThePenaltiesEnd() {
+    ReplicaSelector selector = new ReplicaSelector();
+    assertThat(selector.reserveForcedHedges(ReplicaSelector.MAX_FORCED_HEDGE_COUNT, 0)).isTrue();
+    assertThat(selector.reserveForcedHedges(4, ReplicaSelector.PENALTY_NANOS)).isFalse();
+    assertThat(selector.reserveForcedHedges(4, ReplicaSelector.PENALTY_NANOS + 1)).isTrue();
   }
 
   @Test
