@@ -136,7 +136,7 @@ export function createSearchView(session, onEditAsSql) {
   }
 
   async function loadSearches() {
-    searches = disambiguateTitles(await session.client.listSearches());
+    searches = await session.client.listSearches();
     if (searches.length === 0) {
       element.replaceChildren(
         createNote(
@@ -170,12 +170,4 @@ export function createSearchView(session, onEditAsSql) {
   }
 
   return { element, openLink };
-}
-
-/** A link names its search by title, so a repeated title gets a number. @param {SavedSearch[]} searches */
-function disambiguateTitles(searches) {
-  return searches.map((search, index) => {
-    const isRepeated = searches.findIndex((other) => other.title === search.title) < index;
-    return isRepeated ? { ...search, title: `${search.title} (${index + 1})` } : search;
-  });
 }

@@ -37,7 +37,9 @@ final class ConsoleRoutes {
         "GET",
         "/v1/searches",
         Access.QUERY,
-        call -> CompletableFuture.completedFuture(encodeSearches(searches)));
+        call ->
+            CompletableFuture.completedFuture(
+                encodeSearches(SavedSearch.disambiguateTitles(searches))));
     routes.addRoute(
         "GET",
         "/openapi.yaml",

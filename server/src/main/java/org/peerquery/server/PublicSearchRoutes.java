@@ -33,7 +33,8 @@ final class PublicSearchRoutes {
   private PublicSearchRoutes(String peer, QueryService service, List<SavedSearch> allSearches) {
     this.peer = peer;
     this.service = service;
-    searches = allSearches.stream().filter(SavedSearch::isPublic).toList();
+    searches =
+        SavedSearch.disambiguateTitles(allSearches.stream().filter(SavedSearch::isPublic).toList());
   }
 
   static void addRoutes(

@@ -37,7 +37,9 @@ class PublicSearchRoutesTest {
         },
         List.of(
             new SavedSearch("Open", "SELECT a FROM t WHERE a = ?", List.of("Name"), true, null),
-            new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null)));
+            new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null),
+            new SavedSearch("Open", "SELECT c FROM t", List.of(), true, null),
+            new SavedSearch("Open (2)", "SELECT d FROM t", List.of(), true, null)));
   }
 
   @Test
@@ -61,6 +63,16 @@ class PublicSearchRoutesTest {
             """
             {"sql":"SELECT a FROM t WHERE a = ?","params":["\\"'"],"timeout_ms":5000,"coverage":"compact"}\
             """);
+  }
+
+  @Test
+  void eachListedTitleRunsItsOwnSearch() {
+    assertThat(new String(sendRequest("/v1/public/searches").join().body(), UTF_8))
+        .containsSubsequence("\"Open\"", "\"Open (2) (2)\"", "\"Open (2)\"");
+    var _ = sendRequest("/v1/public/answer?search=Open+(2)+(2)");
+    var _ = sendRequest("/v1/public/answer?search=Open+(2)");
+    assertThat(new String(requests.get(0).body(), UTF_8)).contains("SELECT c");
+    assertThat(new String(requests.get(1).body(), UTF_8)).contains("SELECT d");
   }
 
   @Test

@@ -1,8 +1,11 @@
 package org.peerquery.storage.config;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -104,7 +107,26 @@ public record PeerConfig(
       String sql,
       List<String> parameterLabels,
       boolean isPublic,
-      @Nullable Counts counts) {}
+      @Nullable Counts counts) {
+    /** A link names its search by title, so a repeated title gets the search's position. */
+    public static List<SavedSearch> disambiguateTitles(List<SavedSearch> searches) {
+      Set<String> allTitles = new HashSet<>(searches.stream().map(SavedSearch::title).toList());
+      Set<String> earlierTitles = new HashSet<>();
+      List<SavedSearch> renamed = new ArrayList<>();
+      for (SavedSearch search : searches) {
+        String title = search.title();
+        if (!earlierTitles.add(title)) {
+          do {
+            title += " (" + (renamed.size() + 1) + ")";
+          } while (!allTitles.add(title));
+        }
+        renamed.add(
+            new SavedSearch(
+                title, search.sql(), search.parameterLabels(), search.isPublic(), search.counts()));
+      }
+      return renamed;
+    }
+  }
 
   /**
    * How the web console counts the records of a saved search.
