@@ -18,4 +18,9 @@ public record MessageType(int code, String name, boolean failsOnSilence) {
           "code " + code + " is not between 1 and " + (CODE_COUNT - 1));
     }
   }
+
+  /** Returns the same type on the wire, for a sender that does not wait for a silent peer. */
+  MessageType withFailureOnSilence() {
+    return new MessageType(code, name, true);
+  }
 }

@@ -70,7 +70,11 @@ public interface Transport {
   default CompletableFuture<?> verifyConnection(String peer, Deadline deadline) {
     Supplier<CompletableFuture<byte[]>> probe =
         () ->
-            sendRequest(peer, TransportProtocol.IDENTIFY_UNLESS_SILENT, Frame.NO_PAYLOAD, deadline);
+            sendRequest(
+                peer,
+                TransportProtocol.IDENTIFY.withFailureOnSilence(),
+                Frame.NO_PAYLOAD,
+                deadline);
     return recoverLostRequest(
         recoverLostRequest(probe.get(), probe),
         () -> Dialer.createFailure("peer " + peer + " is unreachable: it lost two connections"));

@@ -11,10 +11,6 @@ final class TransportProtocol {
   /** Any process answers with its id. A slow one is waited for, since it is reachable. */
   static final MessageType IDENTIFY = new MessageType(14, "identify", false);
 
-  /** {@link #IDENTIFY} for a caller that does not wait for a silent process. */
-  static final MessageType IDENTIFY_UNLESS_SILENT =
-      new MessageType(IDENTIFY.code(), IDENTIFY.name(), true);
-
   /** Any member connects to the sender's published address, and reports who answers there. */
   static final MessageType PROBE = new MessageType(15, "address_probe", true);
 
