@@ -8,6 +8,6 @@
 - **No bug:** Two letters in `Box 7` still meet if a third row spells it `Box 7 `. The mapping gives that row the key of both, and equality of keys is transitive.
   A self-join through `TRIM` keeps letters apart under clause 2. Under clause 3 it pairs the writers of one box, as clause 3 states for rows that refer to one lookup row.
 - **Test:** The cases `key_from_trimmed_link`, `key_from_trimmed_link_in_ring` and `key_self_join_through_trim`.
-- **Script:** The saves and queries of those cases on processes. The first two failed before, and all pass now.
+- **Script:** The saves and queries of those cases on processes. The first two failed before, and all pass now. The last also passes with its two source members on 0.2.0. A coordinator on 0.2.0 gives that release's answers.
 - **Cost:** One more join for each such use. On two members with 50,000 letters each, a sorted page took 1.0 to 1.5 s in place of 0.35 to 0.56 s, and warm searches 0.01 to 0.17 s in place of 0.02 to 0.09 s.
   Those are three runs of each query on a busy machine.

@@ -119,6 +119,12 @@ public final class MappingDrafter {
       if (column.equals(NameMatcher.findPrimaryKey(table))
           || referencedTargetColumns.contains(new Reference(table, column))) {
         rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);
+      } else if (match != null
+          && !match.local()
+          && NameMatcher.holdsPartialKey(source, from, match)
+          && NameMatcher.holdsNaturalKey(target, table, column)) {
+        // The copy would link all rows that agree on this part of their key.
+        rule.assignColumn(column, null, false);
       } else if (match != null) {
         rule.assignColumn(
             column,

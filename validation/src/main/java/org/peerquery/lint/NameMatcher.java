@@ -3,11 +3,14 @@ package org.peerquery.lint;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
@@ -147,10 +150,49 @@ final class NameMatcher {
                 && key.referencedTable() == null
                 && key.type() == column.type()
                 && (key.unique() || isPrimaryKey(table, key) || table.primaryKey().isEmpty())
+                && !isCompositeKeyPart(layout, table, key)
             ? new Reference(table, key)
             : null;
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code column} holds, or references, only a part of a composite key. */
+  static boolean holdsPartialKey(Layout layout, Table table, Column column) {
+    ColumnId id = locateColumn(layout, table, column);
+    Set<ColumnId> visited = new HashSet<>();
+    while (visited.add(id)) {
+      id = Objects.requireNonNullElse(layout.findReference(id), id);
+    }
+    return isCompositeKeyPart(layout, layout.tables().get(id.tableIndex()), layout.getColumn(id));
+  }
+
+  /** Returns whether {@code column} is a natural key by itself, or references one. */
+  static boolean holdsNaturalKey(Layout layout, Table table, Column column) {
+    ColumnId id = locateColumn(layout, table, column);
+    return layout.isNaturalKey(Objects.requireNonNullElse(layout.findReference(id), id))
+        && !holdsPartialKey(layout, table, column);
+  }
+
+  private static ColumnId locateColumn(Layout layout, Table table, Column column) {
+    return Objects.requireNonNull(layout.findColumn(table.name(), column.name()));
+  }
+
+  /** A composite key is a primary key, or several columns that one table references. */
+  private static boolean isCompositeKeyPart(Layout layout, Table table, Column column) {
+    int index = table.columns().indexOf(column);
+    if (column.unique() || table.primaryKey().equals(List.of(index))) {
+      return false;
+    }
+    return table.primaryKey().contains(index)
+        || layout.tables().stream()
+            .map(
+                child ->
+                    child.columns().stream()
+                        .filter(each -> table.name().equals(each.referencedTable()))
+                        .map(Column::referencedColumn)
+                        .collect(Collectors.toSet()))
+            .anyMatch(names -> names.size() > 1 && names.contains(column.name()));
   }
 }

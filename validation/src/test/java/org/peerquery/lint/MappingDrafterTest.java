@@ -3,6 +3,7 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
@@ -50,6 +51,52 @@ class MappingDrafterTest {
         .contains("LEFT JOIN normal.person j1 ON j1.id = s.sender_id", "j1.name, -- SenderName");
     assertThat(graph.saveMapping(outward)).isEmpty();
     assertThat(graph.saveMapping(back)).isEmpty();
+  }
+
+  @Test
+  void copiesNoPartOfACompositeKeyIntoANaturalKey() {
+    Layout composite = createFolderLayout(false, List.of(0, 1), List.of("fonds", "code"));
+    Layout natural = createFolderLayout(false, List.of(1), List.of("code"));
+    assertThat(MappingDrafter.draftMapping("a", composite, "b", natural)).doesNotContain("s.code");
+    assertThat(MappingDrafter.draftMapping("a", composite, "b", composite)).contains("s.code");
+    assertThat(MappingDrafter.draftMapping("a", natural, "b", natural)).contains("s.code");
+  }
+
+  @Test
+  void followsNoPartOfACompositeKeyOfATableWithoutAPrimaryKey() {
+    Layout composite = createFolderLayout(true, List.of(), List.of("fonds", "code"));
+    Layout single = createFolderLayout(true, List.of(), List.of("code"));
+    Column code = single.tables().getLast().columns().getLast();
+    assertThat(NameMatcher.findReference(composite, code)).isNull();
+    assertThat(NameMatcher.findReference(single, code)).isNotNull();
+  }
+
+  /** Returns folder(fonds, code) and item(fonds, code), whose {@code foreignKey} references it. */
+  private static Layout createFolderLayout(
+      boolean isLocal, List<Integer> primaryKey, List<String> foreignKey) {
+    List<Column> folderColumns = new ArrayList<>();
+    List<Column> itemColumns = new ArrayList<>();
+    for (String name : List.of("fonds", "code")) {
+      Column column = new Column(name, ValueType.TEXT, isLocal, false, false, null);
+      folderColumns.add(column);
+      itemColumns.add(
+          foreignKey.contains(name)
+              ? new Column(
+                  name,
+                  ValueType.TEXT,
+                  isLocal,
+                  false,
+                  column.indexUse(),
+                  "folder",
+                  name,
+                  false,
+                  null)
+              : column);
+    }
+    return new Layout(
+        List.of(
+            new Table("folder", folderColumns, primaryKey, List.of(), null, null),
+            new Table("item", itemColumns, List.of(), List.of(), null, null)));
   }
 
   @Test
