@@ -1,5 +1,6 @@
 /** Answers, counts and reports of the demo that are outdated, incomplete or empty. The last test kills the voters. */
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
@@ -174,6 +175,23 @@ test("a filter stays visible when the counts fail", async (context) => {
   await waitForText(page, "Only letters of 1811");
   await findButton(page, "All years").click();
   await waitForText(page, /Complete answer.*8 rows/);
+});
+
+test("the counts use the version of the rows although a mapping is saved meanwhile", async (context) => {
+  const page = await openBonn(context, {});
+  await page.getByLabel("Name, in any order").fill("goethe");
+  const sql = await readFile("examples/demo/mappings/weimar_to_bonn.sql", "utf8");
+  context.after(() => demo.changeMapping("weimar_to_bonn", sql));
+  const mappingDeleted = page
+    .waitForResponse("**/v1/query")
+    .then(() => demo.changeMapping("weimar_to_bonn"));
+  await page.route("**/v1/query", async (route) => {
+    if (route.request().postData()?.includes("COUNT")) await mappingDeleted;
+    await route.continue();
+  });
+  await page.keyboard.press("Enter");
+  await waitForText(page, /Complete answer.*8 rows/);
+  assert.equal(await page.locator(".counts h2").innerText(), "8 letters");
 });
 
 test("the public page trims a name, and dims the answer once it is edited", async (context) => {

@@ -80,11 +80,17 @@ export function createAnswerPanel(session, errorView) {
     }
     try {
       /** @param {Query} request */
-      const fetchAnswer = (request) =>
-        session.client.runQuery({ ...request, version: link.version }, timeoutMillis, signal);
+      const fetchAnswer = (request, version = link.version) =>
+        session.client.runQuery({ ...request, version }, timeoutMillis, signal);
+      const pendingAnswer = fetchAnswer(query);
+      /** Repeats `request` if a save has given it another version than the rows. @param {Query} request */
+      const fetchMatchingAnswer = async (request) => {
+        const [{ version }, result] = await Promise.all([pendingAnswer, fetchAnswer(request)]);
+        return result.version === version ? result : fetchAnswer(request, version);
+      };
       const [answer, summary = ""] = await Promise.all([
-        fetchAnswer(query),
-        loadSummary?.(fetchAnswer, retryQuery),
+        pendingAnswer,
+        loadSummary?.(fetchMatchingAnswer, retryQuery),
       ]);
       if (signal.aborted) return;
       content.append(summary);

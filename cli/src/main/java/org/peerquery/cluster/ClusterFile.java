@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -181,20 +182,30 @@ public record ClusterFile(
                     ErrorCode.NOT_FOUND, "peer '" + name + "' is not in " + FILE_NAME));
   }
 
-  /** Saves {@code defaults} for all peers that start from now on. */
+  /** Refuses to change them while a peer runs, since it reads {@code defaults} at its start. */
   public static void savePublishDefaults(Path directory, PublishDefaults defaults)
       throws IOException {
     updateFile(
         directory,
-        current ->
-            new ClusterFile(
-                current.formatVersion,
-                current.caFile,
-                current.network,
-                current.localHost,
-                current.jvmOptions,
-                defaults,
-                current.peers));
+        current -> {
+          if (!defaults.equals(
+                  Objects.requireNonNullElse(current.publishDefaults, PublishDefaults.INITIAL))
+              && PeerProcesses.locateProcesses(new ClusterDirectory(directory), current.peers)
+                  .stream()
+                  .anyMatch(peer -> PeerProcesses.findProcess(peer).isPresent())) {
+            throw new PeerQueryException(
+                ErrorCode.INVALID_CONFIGURATION,
+                "--publish or --mirrors differs from that of the running peers; run 'cluster down' first");
+          }
+          return new ClusterFile(
+              current.formatVersion,
+              current.caFile,
+              current.network,
+              current.localHost,
+              current.jvmOptions,
+              defaults,
+              current.peers);
+        });
   }
 
   List<String> listPeerOptions() {

@@ -9,6 +9,8 @@ import org.peerquery.storage.config.Publishing;
 
 /** The {@code publish} and {@code mirrors} of a cluster's peers whose peer.yaml names none. */
 public record PublishDefaults(Publishing.Mode mode, int mirrorCount) {
+  static final PublishDefaults INITIAL = new PublishDefaults(Publishing.Mode.LIVE, 0);
+
   public PublishDefaults {
     if (mirrorCount < 0 || mirrorCount > Publishing.MAX_MIRRORS) {
       throw new PeerQueryException(

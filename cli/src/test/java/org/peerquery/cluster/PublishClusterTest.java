@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.config.Publishing;
 
 /** bonn is live, asks, and is the only voter. weimar changes how and what it publishes. */
 final class PublishClusterTest {
@@ -57,6 +58,21 @@ final class PublishClusterTest {
     checkRestoredStateSuspendsTheRefresh();
     checkChangedConfigIsPublishedAtTheStart();
     checkSwitchToLive();
+  }
+
+  @Test
+  void publishDefaultsChangeOnlyWhileNoPeerRuns() throws Exception {
+    Path state = directory.resolve("state");
+    PublishDefaults snapshots = new PublishDefaults(Publishing.Mode.SNAPSHOT, 0);
+    assertThatThrownBy(() -> ClusterFile.savePublishDefaults(state, snapshots))
+        .hasMessageContaining("cluster down");
+    assertThat(ClusterFile.readFile(state).publishDefaults()).isNull();
+    ClusterFile.savePublishDefaults(state, new PublishDefaults(Publishing.Mode.LIVE, 0));
+
+    cluster.stopPeer("weimar");
+    cluster.stopPeer("bonn");
+    ClusterFile.savePublishDefaults(state, snapshots);
+    assertThat(ClusterFile.readFile(state).publishDefaults()).isEqualTo(snapshots);
   }
 
   @Test
