@@ -1,6 +1,7 @@
 package org.peerquery.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's record of a member's last publish, mode switch or leave.
@@ -15,6 +16,8 @@ import java.util.List;
  *     snapshot until its owner publishes again
  * @param viewHashes for each table of the layout, the hash of its view's SQL, or 0; empty if
  *     unknown
+ * @param replacedRequestId after a leave, the request id of the member's last publish; 0 if there
+ *     was none, or it is unknown or was suspended
  */
 public record Manifest(
     String member,
@@ -26,7 +29,8 @@ public record Manifest(
     long byteCount,
     MirrorSet mirrors,
     boolean isSuspended,
-    List<Integer> viewHashes) {
+    List<Integer> viewHashes,
+    long replacedRequestId) {
 
   public Manifest {
     viewHashes = List.copyOf(viewHashes);
@@ -50,12 +54,23 @@ public record Manifest(
         byteCount,
         mirrors,
         false,
-        List.of());
+        List.of(),
+        0);
   }
 
-  /** Creates the draft that makes {@code member} live, or records that it has left. */
+  /** Creates the draft that makes {@code member} live. */
   public static Manifest createWithoutSnapshot(String member, long requestId) {
     return createDraft(member, requestId, 0, 0, 0, MirrorSet.NONE);
+  }
+
+  /** Creates the draft that records the leave of {@code member}, and replaces {@code last}. */
+  public static Manifest createForLeave(String member, @Nullable Manifest last) {
+    long replacedRequestId =
+        last == null || last.isSuspended
+            ? 0
+            : last.requestId == 0 ? last.replacedRequestId : last.requestId;
+    return new Manifest(
+        member, 0, 0, 0, 0, 0, 0, MirrorSet.NONE, false, List.of(), replacedRequestId);
   }
 
   public boolean hasSnapshot() {
@@ -78,7 +93,8 @@ public record Manifest(
         byteCount,
         mirrors,
         isSuspended,
-        hashes);
+        hashes,
+        replacedRequestId);
   }
 
   /** Returns this manifest as committed at {@code dataVersion}. */
@@ -93,7 +109,8 @@ public record Manifest(
         byteCount,
         mirrors,
         suspends,
-        viewHashes);
+        viewHashes,
+        replacedRequestId);
   }
 
   /** Keeps the manifest version, so that a publish in progress still commits. */
@@ -108,6 +125,7 @@ public record Manifest(
         byteCount,
         otherMirrors,
         isSuspended,
-        viewHashes);
+        viewHashes,
+        replacedRequestId);
   }
 }

@@ -103,10 +103,17 @@ final class PublishLog {
 
   /** Returns whether this disk is at least as new as the publish of {@code manifest}. */
   boolean knowsManifest(@Nullable Manifest manifest) {
-    // The registry itself writes the manifest of a member that leaves, without a request.
-    return manifest == null
-        || manifest.requestId() == 0
-        || findRequest(manifest).isPresent()
+    if (manifest == null) {
+      return true;
+    }
+    // The registry itself writes the manifest of a member that leaves, without a request. A disk
+    // without requests belongs to a new member under that name.
+    if (manifest.requestId() == 0) {
+      return requests.isEmpty()
+          || requests.getLast().getRequestId() == manifest.replacedRequestId()
+          || hasPendingRequest(manifest.version());
+    }
+    return findRequest(manifest).isPresent()
         || (manifest.isSuspended()
             && hasPendingRequest(manifest.version() - Manifests.RECOVERY_GAP));
   }

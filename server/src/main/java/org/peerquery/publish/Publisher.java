@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.mirror.MirrorService;
 import org.peerquery.mirror.RepeatedTask;
@@ -77,6 +78,9 @@ public final class Publisher implements AutoCloseable {
   private static final String LOST_SWITCH_MESSAGE =
       "the registry was recovered from before this member's first snapshot, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
 
+  private static final String LEFT_MESSAGE =
+      "this peer has left the network or was expelled, so nothing is published by itself";
+
   private static final String EQUAL_ROWS_MESSAGE =
       "the snapshot may hold equal rows without a key only once, so counts and records of such tables list this member as unreached. Run `peerquery peer publish`";
 
@@ -120,6 +124,7 @@ public final class Publisher implements AutoCloseable {
   private volatile boolean isWithdrawing;
   private volatile boolean isClosed;
   private volatile long committedVersion;
+  private volatile BooleanSupplier hasLeft = () -> false;
   private Runnable liveListener = () -> {};
   private boolean hasReadManifests;
   private boolean hasRestoreFailed;
@@ -127,7 +132,8 @@ public final class Publisher implements AutoCloseable {
 
   /**
    * Whether this process is known not to run on a restored disk: it has published on command, or
-   * voters with witnesses have confirmed a manifest that the disk knows, before any recovery.
+   * voters with witnesses have confirmed a manifest that the disk knows, before any recovery. A
+   * suspension of the refresh resets it.
    */
   private boolean isDiskVerified;
 
@@ -179,6 +185,11 @@ public final class Publisher implements AutoCloseable {
     if (publishesSnapshots && log.wasLive()) {
       live.openDatabase();
     }
+  }
+
+  /** Suspends the refresh while {@code check} is true, since a recovery can lose the removal. */
+  public void setRemovalCheck(BooleanSupplier check) {
+    hasLeft = check;
   }
 
   /**
@@ -327,6 +338,7 @@ public final class Publisher implements AutoCloseable {
             ? schedule.getEarliestStart(now)
             : schedule.findNextStart(manifest, isValid, now);
     String suspension = findSuspension(manifest);
+    isDiskVerified &= suspension == null;
     if (start != null && suspension != null) {
       start = null;
       reportProblem(suspension);
@@ -377,16 +389,24 @@ public final class Publisher implements AutoCloseable {
 
   /** Returns why only a command may replace {@code manifest}, or null if a refresh may. */
   private @Nullable String findSuspension(@Nullable Manifest manifest) {
-    if (!log.knowsManifest(manifest)) {
-      return SUSPENDED_MESSAGE;
+    if (hasLeft.getAsBoolean()) {
+      return LEFT_MESSAGE;
     }
+    // A recovered log can be older than every request of this disk, or come from the same backup.
+    // Only isDiskVerified counts then.
     if (isSwitchLost(manifest)) {
       return isDiskVerified && catalog.getConfig().publishing().refreshInterval() != null
           ? null
           : LOST_SWITCH_MESSAGE;
     }
-    // The recovered log can come from the same backup as this disk.
-    return manifest != null && manifest.isSuspended() && !isDiskVerified ? RECOVERED_MESSAGE : null;
+    boolean isSuspended = manifest != null && manifest.isSuspended();
+    if (isSuspended && isDiskVerified) {
+      return null;
+    }
+    if (!log.knowsManifest(manifest)) {
+      return SUSPENDED_MESSAGE;
+    }
+    return isSuspended ? RECOVERED_MESSAGE : null;
   }
 
   /** {@code requested} is null for a publish without a command. */

@@ -112,9 +112,16 @@ final class WithdrawnTables {
     Map<String, Integer> views = mapSqlHashes(encodeViews(config));
     Map<String, Integer> earlierViews = exportedViews == null ? views : mapSqlHashes(exportedViews);
     List<String> names = layout.tables().stream().map(Table::name).toList();
+    // The catalog withholds a table whose name a view has in any letter case.
+    List<String> changedNames =
+        views.keySet().stream()
+            .filter(view -> !Objects.equals(views.get(view), earlierViews.get(view)))
+            .map(view -> Objects.requireNonNullElse(StoredTables.findName(names, view), view))
+            .toList();
     List<String> keptNames = new ArrayList<>();
     for (String name : names) {
-      if (Objects.equals(views.get(name), earlierViews.get(name))
+      if (!changedNames.contains(name)
+          && Objects.equals(views.get(name), earlierViews.get(name))
           && (views.containsKey(name) || listsTable(config, names, name))) {
         keptNames.add(name);
       }

@@ -134,7 +134,7 @@ public final class Peer implements AutoCloseable {
                   evaluatorCounters,
                   transport,
                   registry,
-                  () -> getPhase() == PeerPhase.NOT_MEMBER,
+                  this::isRemovalConfirmed,
                   eventLoops));
       snapshotPublisher =
           addComponent(
@@ -158,6 +158,7 @@ public final class Peer implements AutoCloseable {
           new RegistryPublisher(registry, settings, addressKeeper, layoutSource, eventLoops.next());
 
       evaluator.setMembershipCheck(() -> !isRemoved());
+      snapshotPublisher.setRemovalCheck(this::isRemovalConfirmed);
       HttpCounters httpCounters = new HttpCounters();
       HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
       QueryRoutes.addRoutes(routes, settings.name(), router);
@@ -255,10 +256,12 @@ public final class Peer implements AutoCloseable {
   }
 
   private boolean isRemoved() {
-    return hasLeft
-        || registry.isLockedOut()
-        || publisher.isRefused()
-        || members.findMember(settings.name()) == null;
+    return isRemovalConfirmed() || registry.isLockedOut() || publisher.isRefused();
+  }
+
+  /** A refusal of this peer's key is not enough, since a voter on an old disk refuses it too. */
+  private boolean isRemovalConfirmed() {
+    return hasLeft || registry.isLockedOut() || members.findMember(settings.name()) == null;
   }
 
   public PeerPhase getPhase() {

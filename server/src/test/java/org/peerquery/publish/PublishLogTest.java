@@ -71,6 +71,25 @@ final class PublishLogTest {
     assertThat(log.knowsManifest(createManifest(19, 0).assignVersion(version, true))).isFalse();
   }
 
+  @Test
+  void knowsALeaveOnlyIfItIsNewOrHasTheLastPublish() throws IOException {
+    PublishLog log = new PublishLog(directory.resolve("publish.state"), 1, NO_VIEWS);
+    Manifest first = createManifest(11, 1);
+    Manifest laterLeave = createLeave(createManifest(12, 2));
+    assertThat(log.knowsManifest(laterLeave)).isTrue();
+    log.recordRequest(null, first);
+    assertThat(List.of(createLeave(first), createLeave(createLeave(first))))
+        .allMatch(log::knowsManifest);
+    assertThat(List.of(laterLeave, createLeave(first.assignVersion(2, true))))
+        .noneMatch(log::knowsManifest);
+    log.recordRequest(laterLeave, createManifest(13, 0));
+    assertThat(log.knowsManifest(laterLeave)).isTrue();
+  }
+
+  private static Manifest createLeave(Manifest last) {
+    return Manifest.createForLeave("weimar", last).assignVersion(last.version() + 1, false);
+  }
+
   private static Manifest createManifest(long requestId, long version) {
     return Manifest.createDraft("weimar", requestId, 7, 0, 0, MirrorSet.NONE)
         .assignVersion(version, false);

@@ -64,6 +64,7 @@ public record ManifestDelta(long baseDataVersion, long dataVersion, List<Manifes
         .setTargetMirrorCount(manifest.mirrors().targetCount())
         .setIsSuspended(manifest.isSuspended())
         .addAllViewHashes(manifest.viewHashes())
+        .setReplacedRequestId(manifest.replacedRequestId())
         .build();
   }
 
@@ -81,6 +82,7 @@ public record ManifestDelta(long baseDataVersion, long dataVersion, List<Manifes
             manifest.getHoldersList(),
             checkUnsigned(manifest.getTargetMirrorCount())),
         manifest.getIsSuspended(),
-        manifest.getViewHashesList());
+        manifest.getViewHashesList(),
+        manifest.getReplacedRequestId());
   }
 }

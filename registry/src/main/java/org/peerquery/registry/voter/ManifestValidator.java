@@ -133,7 +133,9 @@ final class ManifestValidator {
   static List<Manifest> removeMember(Manifests manifests, String peer) {
     long dataVersion = manifests.dataVersion() + 1;
     List<Manifest> changed = new ArrayList<>();
-    changed.add(Manifest.createWithoutSnapshot(peer, 0).assignVersion(dataVersion, false));
+    changed.add(
+        Manifest.createForLeave(peer, manifests.byMember().get(peer))
+            .assignVersion(dataVersion, false));
     for (Manifest manifest : manifests.listSnapshotManifests()) {
       List<String> assigned = new ArrayList<>(manifest.mirrors().assigned());
       if (assigned.remove(peer)) {

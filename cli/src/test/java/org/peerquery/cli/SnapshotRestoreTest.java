@@ -1,0 +1,155 @@
+package org.peerquery.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.cli.CommandNetwork.checkSuccess;
+import static org.peerquery.cli.CommandNetwork.listTitles;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The snapshot member gotha and the sole voter bonn, after a restore of either. */
+class SnapshotRestoreTest {
+  private static final String SUSPENSION = "nothing is published by itself";
+
+  private CommandNetwork network;
+  private int maxYear = 1800;
+
+  @BeforeEach
+  void createNetwork(@TempDir Path directory) throws IOException {
+    network = new CommandNetwork(directory);
+    network.createNetwork("bonn");
+    network.createCatalog("gotha");
+    writeConfig("gotha", "tables: [item]\npublish: snapshot");
+    joinPeer("gotha");
+    network.waitUntilReady("gotha");
+    network.linkPeers("bonn", "gotha");
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void memberThatJoinsAgainPublishesByItselfUnlessItWasRestored() throws IOException {
+    backUpState("gotha");
+    checkSuccess(network.callPeer("gotha", "peer publish"));
+    network.killPeer("gotha");
+    checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+    joinPeer("gotha");
+    waitUntil("the intact member has published", this::hasGothaRow);
+
+    swapState("gotha");
+    checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+    joinPeer("gotha");
+    assertSuspension();
+    checkSuccess(network.callPeer("gotha", "peer publish"));
+    waitUntil("the restored member has published", this::hasGothaRow);
+  }
+
+  @Test
+  void departedMemberPublishesNothingAfterARecovery() throws IOException {
+    checkSuccess(network.callPeer("gotha", "peer publish"));
+    backUpState("bonn");
+    checkSuccess(network.callPeer("gotha", "peer leave gotha"));
+    recoverVoter(1);
+    assertSuspension();
+  }
+
+  @Test
+  void intactMemberPublishesAfterRepeatedRecoveriesThatLoseManyPublishes() throws IOException {
+    backUpState("bonn");
+    for (int index = 0; index < 18; index++) {
+      checkSuccess(network.callPeer("gotha", "peer publish"));
+    }
+    recoverVoter(2);
+    waitUntil("gotha has published", this::hasGothaRow);
+  }
+
+  @Test
+  void newViewWithdrawsTheTableWhoseNameDiffersInCase() throws IOException {
+    assertThat(hasGothaRow()).isTrue();
+    network.killPeer("gotha");
+    writeConfig(
+        "gotha",
+        """
+        tables: [item]
+        publish: snapshot
+        refresh: manual
+        views:
+          Item: SELECT title, year FROM item WHERE year < 0
+        """);
+    startPeer("gotha");
+    waitUntil("the table is withdrawn", () -> !hasGothaRow());
+  }
+
+  private void assertSuspension() throws IOException {
+    waitUntil(
+        "gotha has published or suspended its refresh",
+        () -> hasGothaRow() || network.readLog("gotha").contains(SUSPENSION));
+    assertThat(hasGothaRow()).isFalse();
+  }
+
+  private boolean hasGothaRow() throws IOException {
+    return listTitles(network.queryTitles("bonn", maxYear++)).contains("gotha");
+  }
+
+  private void writeConfig(String peer, String text) throws IOException {
+    Files.writeString(network.resolveFile(peer, "peer.yaml"), text);
+  }
+
+  private void joinPeer(String peer) throws IOException {
+    checkSuccess(
+        network.createState(
+            peer, "join " + network.invitePeer("bonn", peer) + " --host 127.0.0.1"));
+    network.startPeer(peer);
+  }
+
+  private void startPeer(String peer) throws IOException {
+    network.startPeer(peer);
+    network.waitUntilReady(peer);
+  }
+
+  private void recoverVoter(int recoveryCount) throws IOException {
+    swapState("bonn");
+    for (int index = 0; index < recoveryCount; index++) {
+      checkSuccess(
+          CommandNetwork.runWords(
+              "peer recover --accept-data-loss --state", network.resolveFile("bonn", "state")));
+    }
+    startPeer("bonn");
+  }
+
+  private void backUpState(String peer) throws IOException {
+    network.killPeer(peer);
+    Path state = network.resolveFile(peer, "state");
+    try (Stream<Path> files = Files.walk(state)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file,
+            network.resolveFile(peer, "backup/" + state.relativize(file)),
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    startPeer(peer);
+  }
+
+  /** Stops {@code peer}, and exchanges its state directory with its backup. */
+  private void swapState(String peer) throws IOException {
+    network.killPeer(peer);
+    for (List<String> move :
+        List.of(List.of("state", "swap"), List.of("backup", "state"), List.of("swap", "backup"))) {
+      Files.move(
+          network.resolveFile(peer, move.getFirst()), network.resolveFile(peer, move.getLast()));
+    }
+  }
+}
