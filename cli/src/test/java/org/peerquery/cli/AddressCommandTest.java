@@ -90,7 +90,6 @@ class AddressCommandTest {
   }
 
   @Test
-  @ExpectedToFail("a member can learn its only gateway's new key only through that gateway")
   void memberFollowsTheReplacedKeyOfItsOnlyGateway() throws IOException {
     replaceKeyOfOnlyGateway();
     waitUntilCovered("gotha");

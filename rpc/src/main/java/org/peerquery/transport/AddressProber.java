@@ -136,7 +136,10 @@ public final class AddressProber {
   private CompletableFuture<TransportProto.ProbeReply> identifyProcess(Member member) {
     return transport
         .sendOnNewConnection(
-            member, TransportProtocol.IDENTIFY, Deadline.afterMillis(PROBE_TIMEOUT_MILLIS))
+            member,
+            TransportProtocol.IDENTIFY,
+            Frame.NO_PAYLOAD,
+            Deadline.afterMillis(PROBE_TIMEOUT_MILLIS))
         .thenApply(reply -> parseMessage(TransportProto.Process.parser(), reply))
         .handle(
             (process, failure) -> {

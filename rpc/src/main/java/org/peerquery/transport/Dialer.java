@@ -140,13 +140,22 @@ final class Dialer {
         TransportProto.TunnelRequest.newBuilder()
             .setDestination(member.name())
             .setIsLastHop(ownGateways.isEmpty())
-            .build();
-    return transport
-        .sendRequest(
-            gateway,
-            TransportProtocol.TUNNEL,
-            request.toByteArray(),
-            Deadline.afterMillis(TUNNEL_TIMEOUT_MILLIS))
+            .build()
+            .toByteArray();
+    Deadline deadline = Deadline.afterMillis(TUNNEL_TIMEOUT_MILLIS);
+    // Only a voter can confirm a gateway's new key, and this gateway may be the only way to one.
+    // TLS runs between the ends, so the unconfirmed key gets nothing but the request for a ticket.
+    String fingerprint =
+        ownGateways.contains(gateway) && member.hasRole(Role.VOTER)
+            ? transport.findUnexpectedFingerprint(gateway)
+            : null;
+    return (listed == null || fingerprint == null
+            ? transport.sendRequest(gateway, TransportProtocol.TUNNEL, request, deadline)
+            : transport.sendOnNewConnection(
+                listed.replaceFingerprint(fingerprint),
+                TransportProtocol.TUNNEL,
+                request,
+                deadline))
         .thenCompose(ticket -> redeemTicket(gateway, ticket));
   }
 

@@ -91,6 +91,10 @@ public record Member(
     return new Member(name, other, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles);
   }
 
+  Member replaceFingerprint(String other) {
+    return new Member(name, address, roles, other, mirrorCapacityBytes, offer, approvedRoles);
+  }
+
   public Member replaceOffer(Offer other) {
     return new Member(name, address, roles, fingerprint, mirrorCapacityBytes, other, approvedRoles);
   }

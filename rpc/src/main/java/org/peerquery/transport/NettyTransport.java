@@ -131,6 +131,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return prober;
   }
 
+  /** Returns a hash of the key that the address book has for {@code peer}, or 0 if it has none. */
+  public int getKeyHash(String peer) {
+    Member member = context.addressBook().findMember(peer);
+    return member == null ? 0 : member.fingerprint().hashCode();
+  }
+
+  /** Starts a refresh of the address book. It does not block. */
+  public void refreshMembers() {
+    var _ = context.addressBook().refreshMembers();
+  }
+
+  /** See {@link PeerLink#getUnexpectedFingerprint}. Call it on the event loop. */
+  @Nullable String findUnexpectedFingerprint(String peer) {
+    return getLink(peer).getUnexpectedFingerprint();
+  }
+
   boolean hasLink(String peer) {
     return linksByName.containsKey(peer);
   }
@@ -147,14 +163,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return gateway;
   }
 
-  /** Sends an empty request on a connection of its own, which closes with the response. */
+  /** Sends a request on a connection of its own, which closes with the response. */
   CompletableFuture<byte[]> sendOnNewConnection(
-      Member destination, MessageType type, Deadline deadline) {
+      Member destination, MessageType type, byte[] payload, Deadline deadline) {
     AtomicBoolean isFinished = new AtomicBoolean();
     PeerLink link =
         new PeerLink(
             destination.name(), () -> isFinished.get() ? null : destination, context, connector);
-    return startRequest(() -> link, type, Frame.NO_PAYLOAD, deadline)
+    return startRequest(() -> link, type, payload, deadline)
         .whenComplete(
             (_, _) -> {
               isFinished.set(true);

@@ -207,10 +207,12 @@ final class OutboundConnection extends Connection {
     if (Objects.requireNonNull(destination).fingerprint().equals(fingerprint)
         && destination.name().equals(name)) {
       isTrusted = true;
+      link.setUnexpectedFingerprint(null);
       // In TLS 1.3 the client finishes first. The pong shows that the server finished too.
       writeFrame(Frame.PING);
     } else {
       // The peer may have rejoined with a new key.
+      link.setUnexpectedFingerprint(destination.name().equals(name) ? fingerprint : null);
       context.refreshMembers(
           hasSucceeded ->
               closeConnection(

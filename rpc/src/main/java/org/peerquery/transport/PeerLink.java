@@ -33,6 +33,7 @@ final class PeerLink {
   private final OutageHistory outages = new OutageHistory();
   private @Nullable OutboundConnection connection;
   private @Nullable String lastGateway;
+  private @Nullable String unexpectedFingerprint;
   private boolean isKeptConnected;
   private boolean isProbeScheduled;
 
@@ -68,6 +69,17 @@ final class PeerLink {
 
   void setLastGateway(@Nullable String gateway) {
     lastGateway = gateway;
+  }
+
+  /**
+   * Returns the key of the latest handshake, if it was not the listed one. Nothing vouches for it.
+   */
+  @Nullable String getUnexpectedFingerprint() {
+    return unexpectedFingerprint;
+  }
+
+  void setUnexpectedFingerprint(@Nullable String fingerprint) {
+    unexpectedFingerprint = fingerprint;
   }
 
   @Nullable Member findDestination() {
@@ -114,6 +126,7 @@ final class PeerLink {
     if (connection != null && connection.isOutdated(findDestination())) {
       connection.revokeConnection();
       connection = null;
+      unexpectedFingerprint = null;
       suspicion = null;
       suspicionStartNanos = null;
       scheduleProbe(0);

@@ -119,6 +119,24 @@ class GatewayTest {
   }
 
   @Test
+  void gatewayWithAnUnconfirmedKeyCarriesOnlyTunnelsToVoters() {
+    TestPeer gotha = startPrivateMember("gotha", null, "bonn");
+    bonn.close();
+    createPeer(Identity.generateIdentity("bonn"), Egress.DIRECT).bindPort(bonn.getPort());
+    waitUntil(
+        "the voter is reachable",
+        () ->
+            sendRequest(gotha, "voter", ECHO, PAYLOAD)
+                .handle((_, failure) -> failure == null)
+                .join());
+    for (String receiver : List.of("bonn", "jena")) {
+      assertThatThrownBy(sendRequest(gotha, receiver, ECHO, PAYLOAD)::join)
+          .hasMessageContaining("holds another key");
+    }
+    assertThat(gotha.getTransport().listConnectedGateways()).isEmpty();
+  }
+
+  @Test
   void nonMemberReachesOnlyTheJoinHandlersOfVoters() {
     TestPeer guest =
         createPeer(Identity.generateIdentity("guest"), new Egress(List.of("bonn"), null));
