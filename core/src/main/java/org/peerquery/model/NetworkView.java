@@ -2,6 +2,7 @@ package org.peerquery.model;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * What one query is pinned to: a mapping graph, and the manifests that fix each snapshot member's
@@ -39,6 +40,26 @@ public record NetworkView(
 
   public NetworkView withDepartures(Map<String, Long> versions) {
     return new NetworkView(graph, manifests, unreadablePeers, versions);
+  }
+
+  /**
+   * Returns the view for a process whose member directory may be older than it. A name that has
+   * passed to a new member is unreachable until that directory has the new key.
+   *
+   * @param isListed whether the directory at {@code directoryVersion} has an entry of that name
+   */
+  public NetworkView omitUnlistedSuccessors(long directoryVersion, Predicate<String> isListed) {
+    Map<String, UnreachedReason> reasons = null;
+    for (Map.Entry<String, Long> departure : departureVersions.entrySet()) {
+      String peer = departure.getKey();
+      if (graph.layouts().containsKey(peer)
+          && !unreadablePeers.containsKey(peer)
+          && (directoryVersion < departure.getValue() || !isListed.test(peer))) {
+        reasons = reasons == null ? new HashMap<>(unreadablePeers) : reasons;
+        reasons.put(peer, UnreachedReason.UNREACHABLE);
+      }
+    }
+    return reasons == null ? this : new NetworkView(graph, manifests, reasons, departureVersions);
   }
 
   public Versions getVersions() {

@@ -205,7 +205,8 @@ final class Delivery {
       header.writeTo(request);
       pendingCount = group.length;
       for (int index : group) {
-        request.addTargets(dictionary.encodeTarget(targets.get(index)));
+        Target target = targets.get(index);
+        request.addTargets(dictionary.encodeTarget(target, transport.getKeyHash(target.peer())));
       }
     }
 

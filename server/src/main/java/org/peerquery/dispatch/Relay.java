@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
 
@@ -46,6 +48,8 @@ final class Relay {
   /** Unused lookups are dropped after one or two such intervals. */
   private static final long CACHE_SWEEP_MINUTES = 5;
 
+  private static final long REFRESH_INTERVAL_MILLIS = 500;
+
   private final NettyTransport transport;
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final LookupCache cache = new LookupCache(CACHE_BYTES);
@@ -56,6 +60,7 @@ final class Relay {
   private final FlushScheduler immediateScheduler;
   private final FlushScheduler offloadScheduler;
   private final EvaluationBudget budget = new EvaluationBudget(System.nanoTime());
+  private Deadline nextRefresh = Deadline.afterMillis(0);
 
   Relay(NettyTransport transport) {
     EventLoop eventLoop = transport.getEventLoop();
@@ -74,6 +79,22 @@ final class Relay {
     return channels.size();
   }
 
+  /**
+   * Returns whether this peer's directory has another key for {@code peer} than the caller's, and
+   * then refreshes it. The name may belong to a new member, while the former one still runs.
+   */
+  boolean hasKeyConflict(String peer, int callerKeyHash) {
+    int keyHash = transport.getKeyHash(peer);
+    if (keyHash == callerKeyHash || keyHash == 0 || callerKeyHash == 0) {
+      return false;
+    }
+    if (nextRefresh.isExpired()) {
+      nextRefresh = Deadline.afterMillis(REFRESH_INTERVAL_MILLIS);
+      transport.refreshMembers();
+    }
+    return true;
+  }
+
   /** Returns how long the results of one call are collected for one reply. */
   long computeHoldMillis(Priority priority) {
     return HOLD_MILLIS
@@ -86,11 +107,22 @@ final class Relay {
    * Obtains each target's result, and returns the action that cancels the unanswered subqueries.
    */
   Runnable startCalls(RequestHeader header, List<Target> targets, ResultListener listener) {
+    return startCalls(header, targets, new BitSet(), listener);
+  }
+
+  /** Fails the targets whose indexes are in {@code keyConflicts} as unreachable. */
+  Runnable startCalls(
+      RequestHeader header, List<Target> targets, BitSet keyConflicts, ResultListener listener) {
     long startNanos = System.nanoTime();
     boolean isOffloaded =
         HAS_ONE_CORE && header.priority() == Priority.IMMEDIATE && budget.isExhausted(startNanos);
     BitSet sent = new BitSet();
     for (int index = 0; index < targets.size(); index++) {
+      if (keyConflicts.get(index)) {
+        listener.handleResult(
+            index, Results.encodeFailure(UnreachedReason.UNREACHABLE), /* isCached= */ false);
+        continue;
+      }
       Target target = targets.get(index);
       byte[] cached =
           target.subquery() == null || (isOffloaded && !transport.isSuspected(target.peer()))

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,13 @@ final class RelaySession extends CallSession {
   void readCall(DispatchProto.Call call) {
     RequestHeader header = beginCall(call);
     List<Target> targets = Messages.convertAll(call.getTargetsList(), dictionary::decodeTarget);
-    new RelayedCall(call.getId(), header, targets.size()).startCalls(targets);
+    BitSet conflicts = new BitSet();
+    for (int index = 0; index < targets.size(); index++) {
+      conflicts.set(
+          index,
+          relay.hasKeyConflict(targets.get(index).peer(), call.getTargets(index).getKeyHash()));
+    }
+    new RelayedCall(call.getId(), header, targets.size()).startCalls(targets, conflicts);
   }
 
   private final class RelayedCall implements ResultListener, Runnable {
@@ -63,7 +70,7 @@ final class RelaySession extends CallSession {
               TimeUnit.MILLISECONDS);
     }
 
-    void startCalls(List<Target> targets) {
+    void startCalls(List<Target> targets, BitSet keyConflicts) {
       if (!MemoryPool.SHARED.tryReserve(header.selection().length)) {
         for (int index = 0; index < targets.size(); index++) {
           reply.addResult(
@@ -73,7 +80,7 @@ final class RelaySession extends CallSession {
         endCall();
         return;
       }
-      Runnable cancellation = relay.startCalls(header, targets, this);
+      Runnable cancellation = relay.startCalls(header, targets, keyConflicts, this);
       // Every call ends by cancelling its deadline, on the event loop.
       header
           .deadline()

@@ -47,9 +47,15 @@ final class StreamDictionary {
   }
 
   DispatchProto.Target encodeTarget(Target target) {
+    return encodeTarget(target, 0);
+  }
+
+  /** A relay checks {@code keyHash} against its own directory, unless it is 0. */
+  DispatchProto.Target encodeTarget(Target target, int keyHash) {
     DispatchProto.Target.Builder encoded =
         DispatchProto.Target.newBuilder()
             .setPeer(target.peer())
+            .setKeyHash(keyHash)
             .setSummaryId(target.summaryId())
             .setSnapshotOwner(target.snapshotOwner())
             .setManifestRevision(target.manifestRevision())

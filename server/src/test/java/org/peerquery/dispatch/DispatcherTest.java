@@ -10,12 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,7 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.MessageStream;
 import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.StaticAddressBook;
@@ -69,6 +72,34 @@ class DispatcherTest {
                       : ScriptedEvaluator.createEcho(
                           "p" + peer, command, TestNetwork.ASKER, query));
         }
+      }
+    }
+  }
+
+  @Test
+  void relayWithAnOlderDirectoryDoesNotAskTheFormerHolderOfAName() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1)) {
+      StaticAddressBook relayDirectory = network.detachDirectory(1);
+      // Only the former process fails with this reason.
+      network.replaceEvaluator(
+          5,
+          (tasks, listener) ->
+              listener.accept(
+                  SubqueryEvaluator.Completion.failTasks(tasks, UnreachedReason.DATABASE_ERROR)));
+      Supplier<Map<Integer, UnreachedReason>> query =
+          () -> listFailures(network.dispatchCommands(_ -> "echo", 1, createDeadline()).join());
+      assertThat(query.get()).isEqualTo(Map.of(5, UnreachedReason.DATABASE_ERROR));
+      try (var _ = network.replaceMember(5)) {
+        assertThat(query.get()).doesNotContainValue(UnreachedReason.DATABASE_ERROR);
+        TestPeer successor = network.getPeer(5);
+        String fingerprint = successor.getIdentity().getFingerprint();
+        relayDirectory.stageMember(
+            new Member("p5", "127.0.0.1", successor.getPort(), Set.of(), fingerprint));
+        waitUntil(
+            "the relay has refreshed its directory",
+            () ->
+                query.get().isEmpty()
+                    && relayDirectory.findMember("p5").fingerprint().equals(fingerprint));
       }
     }
   }

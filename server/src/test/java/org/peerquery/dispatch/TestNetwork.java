@@ -75,6 +75,27 @@ public final class TestNetwork implements AutoCloseable {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort());
   }
 
+  /** Restarts a relay with a copy of the directory, which it returns and which gets no changes. */
+  StaticAddressBook detachDirectory(int index) {
+    StaticAddressBook copy = new StaticAddressBook();
+    addressBook.listMembers().forEach(copy::putMember);
+    TestPeer previous = peers[index];
+    previous.close();
+    peers[index] = new TestPeer(previous.getIdentity(), copy);
+    dispatchers[index] =
+        Dispatchers.startDispatcher(
+            mode, peers[index].getTransport(), copy, evaluators[index], SnapshotSource.NONE);
+    peers[index].bindPort(previous.getPort());
+    return copy;
+  }
+
+  /** Gives the name of a peer to a process with a new key. The caller closes the former one. */
+  TestPeer replaceMember(int index) {
+    TestPeer former = peers[index];
+    startPeer(index, Identity.generateIdentity("p" + index), 0);
+    return former;
+  }
+
   /** Restarts a peer with {@code evaluator} instead of its scripted one. */
   void replaceEvaluator(int index, SubqueryEvaluator evaluator) {
     peers[index].close();

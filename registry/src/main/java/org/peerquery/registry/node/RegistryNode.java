@@ -212,7 +212,14 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public @Nullable NetworkView getLatestView() {
-    return graphFollower.getLatestView();
+    NetworkView view = graphFollower.getLatestView();
+    return view == null ? null : omitUnlistedSuccessors(view);
+  }
+
+  /** The graph and the directory are fetched separately, so either can arrive first. */
+  private NetworkView omitUnlistedSuccessors(NetworkView view) {
+    return view.omitUnlistedSuccessors(
+        directory.getVersion(), peer -> directory.findSavedMember(peer) != null);
   }
 
   @Override
@@ -238,7 +245,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public CompletableFuture<NetworkView> getView(Versions minVersions, Deadline deadline) {
-    return graphLoader.loadView(minVersions, deadline);
+    return graphLoader.loadView(minVersions, deadline).thenApply(this::omitUnlistedSuccessors);
   }
 
   @Override
