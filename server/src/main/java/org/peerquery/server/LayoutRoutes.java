@@ -79,7 +79,7 @@ final class LayoutRoutes {
 
   /** Unpublished names, which the problems can list too, are for the administrator alone. */
   private ApiResponse encodeStatus(ApiCall call, int scanSeconds) {
-    catalog.refreshLayout();
+    catalog.refreshWithoutKeyChecks();
     Schema.Omissions omissions = catalog.getSchema().omissions();
     List<LostValues> tables =
         LostValues.countLostValues(

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +62,10 @@ public final class Catalog {
 
   private volatile @Nullable CodeRowCheck lastCheck;
 
-  /** The id of the last state in which a key check passed, by its queries. */
+  /**
+   * The id of the last state in which a key check passed, or 0 if that has none, by its queries. A
+   * new schema repeats only the other checks.
+   */
   private final Map<List<String>, Long> stateIdsByKeyCheckSqls = new ConcurrentHashMap<>();
 
   /** Whether a key check has failed since {@code schema} was built. */
@@ -76,6 +80,13 @@ public final class Catalog {
   private Catalog(PeerConfig config, Schema schema) {
     this.config = config;
     this.schema = schema;
+    recordKeyChecks(schema);
+  }
+
+  private void recordKeyChecks(Schema built) {
+    List<List<String>> passedSqls = built.keyChecks().stream().map(Schema.KeyCheck::sqls).toList();
+    stateIdsByKeyCheckSqls.keySet().retainAll(passedSqls);
+    passedSqls.forEach(sqls -> stateIdsByKeyCheckSqls.putIfAbsent(sqls, 0L));
   }
 
   /**
@@ -92,6 +103,7 @@ public final class Catalog {
                         config,
                         session,
                         new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true),
+                        Set.of(),
                         error -> {
                           throw error;
                         })
@@ -235,8 +247,8 @@ public final class Catalog {
   /**
    * Returns whether the primary keys that {@code candidate} gives the prepared {@code tables} are
    * unique in the snapshot of {@code session}. If not, the next {@link #resolveSchema} builds the
-   * schema again. A check can scan its table once for each state, so only the readers of that table
-   * run it.
+   * schema again. A check can scan its table once for each state, so a subquery runs it only for a
+   * row that a {@link PublishedTable.KeyMonitor} reports.
    */
   public boolean verifyKeys(Schema candidate, Session session, List<PublishedTable> tables)
       throws SQLException {
@@ -249,6 +261,7 @@ public final class Catalog {
         continue;
       }
       if (!session.passesKeyCheck(check.sqls())) {
+        stateIdsByKeyCheckSqls.remove(check.sqls());
         hasFailedKeyCheck = true;
         return false;
       }
@@ -355,6 +368,7 @@ public final class Catalog {
       throws SQLException {
     Schema previous = schema;
     Schema rebuilt = buildSchema(session, digest, acceptsAll);
+    recordKeyChecks(rebuilt);
     hasFailedKeyCheck = false;
     if (rebuilt.equals(previous)) {
       return previous;
@@ -390,6 +404,7 @@ public final class Catalog {
               accepted == null
                   ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
                   : new AcceptanceFilter(accepted, acceptsAll),
+              stateIdsByKeyCheckSqls.keySet(),
               _ -> {});
       Schema built = builder.buildSchema(digest);
       session.checkSnapshot();

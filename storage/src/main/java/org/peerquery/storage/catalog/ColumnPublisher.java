@@ -86,7 +86,31 @@ public final class ColumnPublisher {
         table.fromSql(),
         List.copyOf(publishedColumns),
         table.signature(),
-        Map.copyOf(digestsBySourceSql));
+        Map.copyOf(digestsBySourceSql),
+        settings.primaryKeys.containsKey(table) ? List.of() : listKeyMonitors(table, columns));
+  }
+
+  private List<PublishedTable.KeyMonitor> listKeyMonitors(
+      StoredTable table, List<TableColumn> columns) throws SQLException {
+    List<PublishedTable.KeyMonitor> monitors = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      TableColumn column = columns.get(index);
+      if (!table.primaryKey().contains(column.column().name())) {
+        continue;
+      }
+      StoredColumn stored = publishStoredSpelling(column).stored();
+      if (collidingColumns.contains(column)) {
+        monitors.add(new PublishedTable.KeyMonitor(index, stored));
+      }
+      String conditionSql = reader.formatNoncanonicalCondition(column);
+      if (conditionSql != null && settings.findType(column) != ValueType.TEXT) {
+        String sql = "CASE WHEN %s THEN NULL ELSE %s END".formatted(conditionSql, stored.readSql());
+        monitors.add(
+            new PublishedTable.KeyMonitor(
+                index, stored.withReadSql(stored.storage(), sql, /* keepsIndex= */ false)));
+      }
+    }
+    return List.copyOf(monitors);
   }
 
   /**

@@ -14,6 +14,7 @@ import org.peerquery.model.Row;
  *     a view that reads the clock do. Nothing of such a table is cached.
  * @param digestsBySourceSql the {@linkplain SchemaReader#getTableDigest hash} of this table and of
  *     each parent from which a column is read, by its {@code fromSql}
+ * @param keyMonitors one for each way in which a column of the primary key can stop being unique
  */
 public record PublishedTable(
     int index,
@@ -21,14 +22,50 @@ public record PublishedTable(
     String fromSql,
     List<PublishedColumn> columns,
     List<String> signature,
-    Map<String, Long> digestsBySourceSql) {
+    Map<String, Long> digestsBySourceSql,
+    List<KeyMonitor> keyMonitors) {
+  /**
+   * Of two rows whose different keys read alike in {@code column}, at least one has another value
+   * in {@code expected}. So a reader needs the {@link Schema.KeyCheck} only for such a row.
+   */
+  public record KeyMonitor(int column, StoredColumn expected) {}
+
   public PublishedTable(
       int index,
       boolean isVolatile,
       String fromSql,
       List<PublishedColumn> columns,
       List<String> signature) {
-    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L));
+    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L), List.of());
+  }
+
+  /**
+   * Returns the column index under which a {@code Cursor} reads the expected value of the {@link
+   * KeyMonitor} at {@code monitorIndex}. Those follow the index of the record column.
+   */
+  public int getMonitorColumn(int monitorIndex) {
+    return columns.size() + 1 + monitorIndex;
+  }
+
+  /** Returns {@code readColumns} and the {@linkplain #getMonitorColumn monitors} of those. */
+  public BitSet addMonitorColumns(BitSet readColumns) {
+    if (keyMonitors.isEmpty()) {
+      return readColumns;
+    }
+    BitSet selectedColumns = (BitSet) readColumns.clone();
+    for (int monitorIndex = 0; monitorIndex < keyMonitors.size(); monitorIndex++) {
+      if (readColumns.get(keyMonitors.get(monitorIndex).column())) {
+        selectedColumns.set(getMonitorColumn(monitorIndex));
+      }
+    }
+    return selectedColumns;
+  }
+
+  /** {@code column} is the index of a published column, or a {@link #getMonitorColumn}. */
+  public StoredColumn getStoredColumn(int column) {
+    return column < columns.size()
+        ? columns.get(column).stored()
+        : keyMonitors.get(column - getMonitorColumn(0)).expected();
   }
 
   /** Returns {@code SELECT ... FROM ...} for the given columns, in their order. */
@@ -38,7 +75,7 @@ public record PublishedTable(
         column >= 0;
         column = selectedColumns.nextSetBit(column + 1)) {
       // Without an alias, PostgreSQL's ORDER BY would take the column's name to mean its text.
-      expressions.add(columns.get(column).stored().readSql() + " AS peerquery_cell");
+      expressions.add(getStoredColumn(column).readSql() + " AS peerquery_cell");
     }
     return "SELECT " + expressions + " FROM " + fromSql;
   }

@@ -43,6 +43,10 @@ final class SchemaBuilder {
 
   private final Session session;
   private final AcceptanceFilter filter;
+
+  /** The queries of the key checks that passed earlier, which the table's readers keep up. */
+  private final Set<List<String>> passedKeyCheckSqls;
+
   private final Map<String, String> viewDefinitions = new HashMap<>();
   private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
@@ -57,12 +61,14 @@ final class SchemaBuilder {
       PeerConfig config,
       Session session,
       AcceptanceFilter filter,
+      Set<List<String>> passedKeyCheckSqls,
       Consumer<PeerQueryException> errorHandler)
       throws SQLException {
     this.config = config;
     this.session = session;
     this.reader = session.createSchemaReader();
     this.filter = filter;
+    this.passedKeyCheckSqls = passedKeyCheckSqls;
     this.errorHandler = errorHandler.andThen(error -> problems.add(error.getMessage()));
     this.storedTables = new StoredTables(reader);
   }
@@ -198,14 +204,17 @@ final class SchemaBuilder {
     if (settings.primaryKeys.containsKey(table)) {
       return settings.getPrimaryKey(table);
     }
-    List<TableColumn> convertedColumns = new ArrayList<>();
+    List<Schema.KeyCheck> checks = new ArrayList<>();
     for (TableColumn column : table.listColumns()) {
       if (table.primaryKey().contains(column.column().name())
           && settings.findType(column) != ValueType.TEXT) {
-        if (reader.holdsNoncanonicalText(column)) {
+        String conditionSql = reader.formatNoncanonicalCondition(column);
+        if (conditionSql != null) {
+          String sql = "SELECT 1 FROM %s WHERE %s LIMIT 1".formatted(table.fromSql(), conditionSql);
+          checks.add(new Schema.KeyCheck(publishedTable, List.of(sql)));
+        } else if (column.column().type() == ValueType.TEXT) {
           return List.of();
         }
-        convertedColumns.add(column);
       }
     }
     if (reader.hasInheritingTables(table)) {
@@ -213,17 +222,14 @@ final class SchemaBuilder {
     }
     List<String> collisionSqls = publisher.formatCollisionSearches(table);
     if (!collisionSqls.isEmpty()) {
-      if (!reader.passesKeyCheck(collisionSqls)) {
+      checks.add(new Schema.KeyCheck(publishedTable, collisionSqls));
+    }
+    for (Schema.KeyCheck check : checks) {
+      if (!passedKeyCheckSqls.contains(check.sqls()) && !reader.passesKeyCheck(check.sqls())) {
         return List.of();
       }
-      keyChecks.add(new Schema.KeyCheck(publishedTable, collisionSqls));
     }
-    for (TableColumn column : convertedColumns) {
-      String sql = reader.formatKeyCheck(column);
-      if (sql != null) {
-        keyChecks.add(new Schema.KeyCheck(publishedTable, List.of(sql)));
-      }
-    }
+    keyChecks.addAll(checks);
     return table.primaryKey();
   }
 

@@ -128,16 +128,11 @@ public interface SchemaReader {
     return false;
   }
 
-  /** Returns whether {@code column} may hold different texts that convert to one value. */
-  default boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
-    return column.column().type() == ValueType.TEXT;
-  }
-
   /**
-   * Returns a query that finds a row once a commit has made {@link #holdsNoncanonicalText} true for
-   * {@code column}, or null if no commit can.
+   * Returns a condition that holds for at least one of two rows whose different texts in {@code
+   * column} convert to one value, or null if the column's type alone decides whether it has such.
    */
-  default @Nullable String formatKeyCheck(TableColumn column) throws SQLException {
+  default @Nullable String formatNoncanonicalCondition(TableColumn column) throws SQLException {
     return null;
   }
 

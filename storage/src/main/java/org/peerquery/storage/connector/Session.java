@@ -131,7 +131,7 @@ public interface Session extends AutoCloseable {
 
   /**
    * Runs {@link SchemaReader#passesKeyCheck} on the open snapshot. Requires that the table of
-   * {@code sqls} is prepared, and that no cursor is open.
+   * {@code sqls} is prepared.
    */
   default boolean passesKeyCheck(List<String> sqls) throws SQLException {
     return createSchemaReader().passesKeyCheck(sqls);

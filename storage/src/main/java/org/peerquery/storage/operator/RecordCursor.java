@@ -62,7 +62,9 @@ final class RecordCursor implements Cursor {
     this.numbering = numbering;
     this.probe = probe;
     numbering.beginProbe();
-    cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe);
+    cursor =
+        session.openCursor(
+            table, table.addMonitorColumns(TableScan.selectAllColumns(table)), probe);
   }
 
   /** Returns {@code table}, and the tables from which its rows can take their records. */
@@ -90,6 +92,9 @@ final class RecordCursor implements Cursor {
   public @Nullable Object readValue(int column) throws SQLException {
     if (column < cells.length) {
       return cells[column];
+    }
+    if (column > cells.length) {
+      return cursor.readValue(column);
     }
     if (recordCell == null) {
       try {

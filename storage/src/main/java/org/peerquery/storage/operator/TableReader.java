@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -18,11 +19,18 @@ import org.peerquery.storage.scheduler.WorkBudget;
 
 /** Runs the SQL of one task on an open snapshot, and converts its rows. */
 public final class TableReader {
+  /** Throws if the primary key of {@code table} is not unique in the open snapshot. */
+  public interface KeyVerifier {
+    void verifyKey(PublishedTable table) throws SQLException;
+  }
+
   private final Session session;
   private final Schema schema;
   private final IntFunction<BitSet> columnsByTable;
   private final WorkBudget budget;
   private final WordDictionaries dictionaries;
+  private final KeyVerifier keyVerifier;
+  private final BitSet verifiedTables = new BitSet();
   private int executionCount;
 
   /** {@code columnsByTable} must include those that the subquery uses, and must not change. */
@@ -31,7 +39,9 @@ public final class TableReader {
       Schema schema,
       IntFunction<BitSet> columnsByTable,
       WorkBudget budget,
-      WordDictionaries dictionaries) {
+      WordDictionaries dictionaries,
+      KeyVerifier keyVerifier) {
+    this.keyVerifier = keyVerifier;
     this.dictionaries = dictionaries;
     this.session = session;
     this.schema = schema;
@@ -88,7 +98,7 @@ public final class TableReader {
     BitSet columns = getReadColumns(tableIndex);
     return columns.get(table.columns().size())
         ? new RecordCursor(session, schema, tableIndex, probe, numbering, budget)
-        : session.openCursor(table, columns, probe);
+        : session.openCursor(table, table.addMonitorColumns(columns), probe);
   }
 
   /**
@@ -108,7 +118,23 @@ public final class TableReader {
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       cells[column] = column == pathColumn ? pathValue : readCell(cursor, tableIndex, column);
     }
+    monitorKey(cursor, schema.tables().get(tableIndex), columns);
     return new Row(cells);
+  }
+
+  /** Rows can merge only through a key column or a record that is among {@code columns}. */
+  private void monitorKey(Cursor cursor, PublishedTable table, BitSet columns) throws SQLException {
+    for (int index = 0;
+        index < table.keyMonitors().size() && !verifiedTables.get(table.index());
+        index++) {
+      int column = table.keyMonitors().get(index).column();
+      if ((columns.get(column) || columns.get(table.columns().size()))
+          && !Objects.equals(
+              cursor.readValue(column), cursor.readValue(table.getMonitorColumn(index)))) {
+        keyVerifier.verifyKey(table);
+        verifiedTables.set(table.index());
+      }
+    }
   }
 
   private @Nullable Object readCell(Cursor cursor, int tableIndex, int column) throws SQLException {

@@ -203,7 +203,8 @@ public final class Worker implements AutoCloseable {
                   new SubqueryExecution(
                           subquery,
                           task.selection(),
-                          createReader(task, subquery, attempt),
+                          // The task verifies the keys when it reads these rows again.
+                          createReader(task, subquery, attempt, _ -> {}),
                           attempt,
                           memoryLimit)
                       .evaluateSubquery());
@@ -320,9 +321,7 @@ public final class Worker implements AutoCloseable {
         if (completions.isEmpty() && !session.isEmbedded()) {
           prepareTables(subqueries);
         }
-        CompiledSubquery subquery = subqueries.get(completions.size());
-        verifyKeys(subquery);
-        completions.add(evaluateTask(task, subquery, attempt));
+        completions.add(evaluateTask(task, subqueries.get(completions.size()), attempt));
       } finally {
         budget = null;
         stopReason = attempt.getStopReason();
@@ -350,7 +349,11 @@ public final class Worker implements AutoCloseable {
     return subqueries.compileSubquery(task.subquery());
   }
 
-  private TableReader createReader(Task task, CompiledSubquery subquery, WorkBudget attempt) {
+  private TableReader createReader(
+      Task task,
+      CompiledSubquery subquery,
+      WorkBudget attempt,
+      TableReader.KeyVerifier keyVerifier) {
     return new TableReader(
         session,
         getSchema(),
@@ -358,12 +361,13 @@ public final class Worker implements AutoCloseable {
             ? Objects.requireNonNull(cache).getReadColumns().addColumns(subquery)
             : subquery::getUsedColumns,
         attempt,
-        dictionaries);
+        dictionaries,
+        keyVerifier);
   }
 
   private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
       throws SQLException {
-    TableReader reader = createReader(task, subquery, attempt);
+    TableReader reader = createReader(task, subquery, attempt, this::verifyKey);
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;
@@ -475,10 +479,8 @@ public final class Worker implements AutoCloseable {
   }
 
   /** After a failure, the next snapshot has a schema without the key. */
-  private void verifyKeys(CompiledSubquery subquery) throws SQLException {
-    Schema schema = getSchema();
-    if (!schema.keyChecks().isEmpty()
-        && !catalog.verifyKeys(schema, session, TableReader.listTables(subquery, schema))) {
+  private void verifyKey(PublishedTable table) throws SQLException {
+    if (!catalog.verifyKeys(getSchema(), session, List.of(table))) {
       throw new Session.RewrittenException();
     }
   }

@@ -18,6 +18,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 
 /** Joins the tables {@code child (name, key)} and {@code parent (name, key)} of a catalog. */
@@ -58,6 +59,27 @@ final class ForeignKeyJoins {
           .hasSize(1);
       assertThatCode(change).doesNotThrowAnyException();
       assertThat(runTask(evaluator, createTask(layout, selectValue(1, 1L), goal)).failure())
+          .isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+    }
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
+  }
+
+  /**
+   * Requires that after {@code change}, which makes two keys with 1 in the second column of the
+   * first table read alike, the lookup of its row with 3 runs no key check, which would end the
+   * key. A lookup of the records with 1 must run it.
+   */
+  static void assertOnlyAmbiguousRowsCheckTheKey(Catalog catalog, ThrowingCallable change) {
+    Layout layout = catalog.refreshLayout();
+    Goal keyGoal = createGoal(List.of(createAtom(0, 0, 1)), 0, 1);
+    Goal recordGoal = createGoal(List.of(createAtom(0, Subqueries.UNUSED, 1, 0)), 0, 1);
+    assertThatCode(change).doesNotThrowAnyException();
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (Goal goal : List.of(keyGoal, recordGoal)) {
+        assertThat(runTask(evaluator, createTask(layout, selectValue(1, 3L), goal)).rows())
+            .hasSize(1);
+      }
+      assertThat(runTask(evaluator, createTask(layout, selectValue(1, 1L), recordGoal)).failure())
           .isEqualTo(UnreachedReason.LAYOUT_CHANGED);
     }
     assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();

@@ -392,6 +392,21 @@ class ServerSchemaTest {
     }
 
     @Test
+    void lookupOfAnUnambiguousRowScansNoKey() throws Exception {
+      String settings =
+          server.createDatabase(
+              "unambiguous",
+              """
+              CREATE TABLE unit (code CHAR(5) PRIMARY KEY); INSERT INTO unit VALUES ('Box');
+              CREATE TABLE item (code VARCHAR(9) REFERENCES unit, num INT, PRIMARY KEY (num, code));
+              INSERT INTO item VALUES ('Box', 1), ('Box', 3)
+              """);
+      ForeignKeyJoins.assertOnlyAmbiguousRowsCheckTheKey(
+          openCatalog(directory, settings + "tables: all"),
+          () -> server.executeSql("unambiguous", "INSERT INTO item VALUES ('Box ', 1)"));
+    }
+
+    @Test
     void respelledPrimaryKeyEndsWithItsFirstCollision() throws Exception {
       String settings =
           server.createDatabase(

@@ -297,6 +297,34 @@ class SqliteKeysTest {
                 directory, "UPDATE entry SET day = '1870-07-13 18:30:00', num = 1 WHERE num = 2"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      DATE | '1870-07-13' | '1870-07-13 18:30:00' | ""
+      DATE | '1870-07-13 00:00:00' | '1870-07-13' | ""
+      TEXT REFERENCES unit | 'Box' | 'BOX' | ""
+      TEXT REFERENCES unit | 'Box' | 'BOX' | CREATE INDEX item_code ON item (code)
+      """)
+  void lookupOfAnUnambiguousRowScansNoKey(
+      String columnSql, String value, String otherSpelling, String schemaChangeSql)
+      throws Exception {
+    String sql =
+        """
+        CREATE TABLE item (code %s, num INT, PRIMARY KEY (num, code)); INSERT INTO item VALUES (%2$s, 0), (%2$s, 1), (%2$s, 3);
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO unit VALUES ('Box')
+        """
+            .formatted(columnSql, value);
+    ForeignKeyJoins.assertOnlyAmbiguousRowsCheckTheKey(
+        createCatalog(directory, sql, "tables: all"),
+        () ->
+            executeSql(
+                directory,
+                "INSERT INTO item VALUES (%s, 1); %s".formatted(otherSpelling, schemaChangeSql)));
+  }
+
   @Test
   void keyUnderItsParentsCollationNeedsNoCheck() throws Exception {
     Catalog catalog =

@@ -174,7 +174,8 @@ class DatabaseEvaluatorTest {
               new SubqueryExecution(
                   subquery,
                   selection,
-                  new TableReader(counting, schema, subquery::getUsedColumns, budget, dictionaries),
+                  new TableReader(
+                      counting, schema, subquery::getUsedColumns, budget, dictionaries, _ -> {}),
                   budget,
                   memoryLimit);
           try {

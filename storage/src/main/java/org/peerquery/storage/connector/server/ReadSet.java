@@ -56,8 +56,7 @@ final class ReadSet {
   static String formatRowHash(PublishedTable table, BitSet columns) {
     StringJoiner values = new StringJoiner(", ").add("'row'");
     columns.stream()
-        .forEach(
-            column -> values.add("QUOTE(" + table.columns().get(column).stored().readSql() + ")"));
+        .forEach(column -> values.add("QUOTE(" + table.getStoredColumn(column).readSql() + ")"));
     return "CAST(CONV(LEFT(SHA2(CONCAT_WS(',', " + values + "), 256), 15), 16, 10) AS SIGNED)";
   }
 

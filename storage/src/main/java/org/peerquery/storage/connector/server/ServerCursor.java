@@ -57,8 +57,7 @@ final class ServerCursor implements Cursor {
     this.maxFetchSize = maxFetchSize;
     statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, maxFetchSize));
     this.results = statement.executeQuery();
-    this.resultColumns =
-        columns.stream().mapToObj(column -> table.columns().get(column).stored()).toList();
+    this.resultColumns = columns.stream().mapToObj(table::getStoredColumn).toList();
     this.resultIndexes = PublishedTable.mapResultIndexes(columns);
     this.values = new Object[columns.cardinality()];
   }

@@ -251,6 +251,7 @@ public final class ServerSession implements Session {
   /** A schema reader would replace the transaction. */
   @Override
   public boolean passesKeyCheck(List<String> sqls) throws SQLException {
+    spoolLastCursor();
     hasUnvalidatedRows = true;
     return Jdbc.hasEmptyResult(getConnection(), sqls);
   }
@@ -415,9 +416,7 @@ public final class ServerSession implements Session {
 
   private Cursor openStatement(PublishedTable table, BitSet columns, ProbeSql sql)
       throws SQLException {
-    if (lastCursor != null && !dialect.interleavesResults()) {
-      lastCursor.spoolRows();
-    }
+    spoolLastCursor();
     if (!isReadingRows || !checkedTables.contains(table)) {
       addTables(List.of(table));
       checkColumns(table);
@@ -443,6 +442,12 @@ public final class ServerSession implements Session {
             dialect.getMaxFetchSize(),
             read);
     return lastCursor;
+  }
+
+  private void spoolLastCursor() throws SQLException {
+    if (lastCursor != null && !dialect.interleavesResults()) {
+      lastCursor.spoolRows();
+    }
   }
 
   private void restartTransaction() throws SQLException {

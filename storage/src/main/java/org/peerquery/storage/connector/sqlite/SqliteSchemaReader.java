@@ -156,21 +156,13 @@ final class SqliteSchemaReader implements SchemaReader {
     return new StoredTable(name, view, fromSql, columns, primaryKey, foreignKeys, List.of());
   }
 
-  /** Any column can hold any text, so the rows of one without a type or with dates decide. */
-  @Override
-  public boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
-    String sql = formatKeyCheck(column);
-    return sql != null
-        ? !passesKeyCheck(List.of(sql))
-        : SchemaReader.super.holdsNoncanonicalText(column);
-  }
-
   /**
-   * Text sorts after numbers and before blobs, so an index finds it. Dates stay distinct if all
-   * have the same time or none, which takes a scan.
+   * Any column can hold any text, so the rows of one without a type or with dates decide. Text
+   * sorts after numbers and before blobs, so an index finds it. Dates stay distinct if all have the
+   * same time or none, which takes a scan.
    */
   @Override
-  public @Nullable String formatKeyCheck(TableColumn column) {
+  public @Nullable String formatNoncanonicalCondition(TableColumn column) {
     ValueType type = column.column().type();
     if (type != null && type != ValueType.DATE) {
       return null;
@@ -179,8 +171,7 @@ final class SqliteSchemaReader implements SchemaReader {
         type == null
             ? "%2$s >= '' AND %2$s < x''"
             : "substr(%2$s, 11) <> (SELECT substr(%2$s, 11) FROM %1$s WHERE %2$s IS NOT NULL)";
-    return ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
-        .formatted(column.table().fromSql(), column.column().probeSql());
+    return conditionSql.formatted(column.table().fromSql(), column.column().probeSql());
   }
 
   @Override
