@@ -29,12 +29,20 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** A view has the rows that its definition gives on the server, under any condition. */
 class ServerViewTest extends ServerEngineFixture {
+  private static final String SEASONAL_TIME_ZONE_SQL =
+      """
+      REPLACE INTO mysql.time_zone VALUES (1, 'N'); REPLACE INTO mysql.time_zone_name VALUES ('Seasonal', 1);
+      REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST');
+      REPLACE INTO mysql.time_zone_transition VALUES (1, 1679792400, 1), (1, 1698541200, 0);
+      SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00';
+      """;
   private static final String COMPUTED_TIMESTAMP_SQL =
       "SELECT coalesce(taken, taken) AS taken, taken AS day FROM t";
   private static final String ZONE_OFFSET_VIEW =
@@ -371,6 +379,35 @@ class ServerViewTest extends ServerEngineFixture {
         .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
   }
 
+  @Test
+  @ExpectedToFail("only a scan of the table tells which time of the repeated hour it stores")
+  void mySqlViewLooksUpARepeatedLocalTimeWithoutAScan() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    try {
+      Catalog catalog =
+          createCatalog(
+              "time_lookup",
+              SEASONAL_TIME_ZONE_SQL
+                  + """
+                  CREATE TABLE t (id INT PRIMARY KEY, taken TIMESTAMP NULL);
+                  INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
+                  SELECT i, '2023-10-29 00:30:00' + INTERVAL i - 1 DAY FROM n
+                  """,
+              "tables: []\nviews: {v: 'SELECT id, taken FROM t'}");
+      PublishedTable view = catalog.getSchema().tables().getFirst();
+      String sql = view.formatSelect(TableScan.selectAllColumns(view)) + " WHERE id = 1";
+      try (Connection connection = server.openConnection("time_lookup")) {
+        assertThat(Jdbc.queryRows(connection, sql).getFirst()[1]).contains("2023-10-29 00:30:00");
+        String[] scannedRowCount =
+            Jdbc.queryRows(connection, "SHOW SESSION STATUS LIKE 'Handler_read_rnd_next'")
+                .getFirst();
+        assertThat(Long.parseLong(scannedRowCount[1])).isLessThan(900);
+      }
+    } finally {
+      server.executeSql("mysql", "SET GLOBAL time_zone = '+09:00'");
+    }
+  }
+
   private List<String> scanViewOfRepeatedTimes(String database) throws Exception {
     return scanViewOfRepeatedTimes(database, "SELECT taken, taken AS day FROM t");
   }
@@ -380,11 +417,9 @@ class ServerViewTest extends ServerEngineFixture {
       Catalog catalog =
           createCatalog(
               database,
-              """
-              REPLACE INTO mysql.time_zone VALUES (1, 'N'); REPLACE INTO mysql.time_zone_name VALUES ('Seasonal', 1);
-              REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST');
-              REPLACE INTO mysql.time_zone_transition VALUES (1, 1679792400, 1), (1, 1698541200, 0);
-              SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00'; CREATE TABLE t (taken TIMESTAMP(2) NULL);
+              SEASONAL_TIME_ZONE_SQL
+                  + """
+              CREATE TABLE t (taken TIMESTAMP(2) NULL);
               INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00');
               CREATE TABLE u LIKE t; INSERT INTO u VALUES ('2023-10-29 00:45:00'); CREATE VIEW w AS
               """
