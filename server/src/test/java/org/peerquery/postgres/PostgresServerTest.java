@@ -622,6 +622,12 @@ class PostgresServerTest {
           'a' || true || (1 > 2) || 'b'; atruefalseb
           (1 < 2) || 'a'; truea
           'a' || '05'::int; a5
+          'a' || 2 * 3; a6
+          1 + 2 || 'a'; 3a
+          -(1) + 2 * 3 || 'a' || 1 + 8 / 2; 5a5
+          'a' || -1 + CASE WHEN true THEN 2 + 1 END * '2'::int || 'b'; a5b
+          CASE WHEN 'a' || 1 + 1 = 'a2' THEN (2) * 2 || 'b' END; 4b
+          (SELECT 'a' || t.oid + 1 AS name FROM pg_type t WHERE t.oid = 25); a26
           'a' || CASE WHEN 1 < 2 THEN 'b' END; ab
           ('a' || 'b' IN ('ab'))::text; true
           """)

@@ -102,7 +102,7 @@ final class CatalogTranslator {
       String function = DIVISION_FUNCTIONS.get(tokens.getKeyword(index));
       if (function != null) {
         nextIndex = tokens.skipOperand(index + 1);
-        writer.appendTermOperator(function, translateRange(index + 1, nextIndex));
+        writer.appendTermOperator(function, translateRange(index + 1, nextIndex), nextIndex);
       } else {
         StringBuilder sql = new StringBuilder();
         nextIndex = translateConstruct(index, sql);

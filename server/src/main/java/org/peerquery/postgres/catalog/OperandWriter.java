@@ -19,6 +19,18 @@ final class OperandWriter {
   private static final Set<String> SUFFIXES =
       CatalogTranslator.splitWords(":: [ . filter over collate");
 
+  private static final Set<String> ARITHMETIC_OPERATORS = CatalogTranslator.splitWords("+ - * / %");
+
+  /** With the keywords that precede a parenthesis, the tokens after which a sign starts a sum. */
+  private static final Set<String> SUM_DELIMITERS =
+      CatalogTranslator.splitWords(", = < > <= >= <> != || ~ !~ ~* !~* ~~ !~~ ilike limit offset");
+
+  /**
+   * A chain of operands and {@code ARITHMETIC_OPERATORS} that starts at {@code offset} in {@code
+   * sql}.
+   */
+  private record Sum(int offset, boolean followsConcatenation) {}
+
   /**
    * @param tokenIndex its first token, or the {@code ::} of its last cast
    * @param termOffset where the product or quotient that it ends starts in {@code sql}
@@ -36,11 +48,15 @@ final class OperandWriter {
   private final Map<Integer, Deque<String>> prefixesByOffset = new TreeMap<>();
 
   private final Deque<Operand> openCases = new ArrayDeque<>();
+  private final Deque<Sum> sumsOfOpenCases = new ArrayDeque<>();
+  private final int startIndex;
+  private Sum sum = new Sum(0, false);
   private Operand operand;
   private boolean expectsFactor;
 
   OperandWriter(TokenList tokens, int startIndex) {
     this.tokens = tokens;
+    this.startIndex = startIndex;
     this.operand = new Operand(startIndex, 0, 0, false);
   }
 
@@ -66,12 +82,33 @@ final class OperandWriter {
         && BooleanColumns.isBooleanExpression(tokens, operand.tokenIndex(), endIndex)) {
       encloseSql(operand.offset(), CatalogFunctions.BOOLEAN_TEXT_FUNCTION + "(", ")");
     }
+    if (!keyword.equals("case")
+        && !ARITHMETIC_OPERATORS.contains(keyword)
+        && !keyword.equals("||")) {
+      encloseConcatenatedSum(endIndex);
+    }
     sql.append(' ');
   }
 
-  /** Passes the last product or quotient, and {@code rightSql}, to {@code functionName}. */
-  void appendTermOperator(String functionName, String rightSql) {
+  /** SQLite's {@code ||} binds tighter than arithmetic, and PostgreSQL's binds less tightly. */
+  private void encloseConcatenatedSum(int endIndex) {
+    String nextKeyword = tokens.getKeyword(endIndex);
+    if (nextKeyword.equals("||")
+        || (sum.followsConcatenation()
+            && !SUFFIXES.contains(nextKeyword)
+            && !ARITHMETIC_OPERATORS.contains(nextKeyword)
+            && !tokens.hasKeywords(endIndex - 1, "."))) {
+      encloseSql(sum.offset(), "(", ")");
+    }
+  }
+
+  /**
+   * Passes the last product or quotient to {@code functionName}, with {@code rightSql}, which
+   * translates the tokens before {@code endIndex}.
+   */
+  void appendTermOperator(String functionName, String rightSql, int endIndex) {
     encloseSql(operand.termOffset(), functionName + "(", ", " + rightSql + ") ");
+    encloseConcatenatedSum(endIndex);
   }
 
   String formatSql() {
@@ -88,7 +125,11 @@ final class OperandWriter {
   private void trackOperand(int index, String keyword) {
     if (keyword.equals("end") && !openCases.isEmpty()) {
       operand = openCases.pop();
+      sum = sumsOfOpenCases.pop();
     } else if (keyword.equals("*") || keyword.equals("+") || keyword.equals("-")) {
+      if (isSumStart(index)) {
+        startSum(index, sql.length());
+      }
       expectsFactor |= keyword.equals("*");
       operand = new Operand(index, sql.length(), operand.termOffset(), false);
     } else if (!SUFFIXES.contains(keyword)) {
@@ -99,6 +140,7 @@ final class OperandWriter {
               "CASE is nested more than " + MAX_CASE_DEPTH + " deep");
         }
         openCases.push(operand);
+        sumsOfOpenCases.push(sum);
       }
       // A keyword and the parenthesis after it are one construct.
       if (CatalogTranslator.KEYWORDS_BEFORE_PARENTHESIS.contains(keyword)
@@ -109,7 +151,22 @@ final class OperandWriter {
     }
   }
 
+  /** Returns whether no operand precedes the operator at {@code index}. */
+  private boolean isSumStart(int index) {
+    String previousKeyword = tokens.getKeyword(index - 1);
+    return index == startIndex
+        || SUM_DELIMITERS.contains(previousKeyword)
+        || CatalogTranslator.KEYWORDS_BEFORE_PARENTHESIS.contains(previousKeyword);
+  }
+
+  private void startSum(int index, int offset) {
+    sum = new Sum(offset, tokens.hasKeywords(index - 1, "||"));
+  }
+
   private void startOperand(int index, int offset) {
+    if (!ARITHMETIC_OPERATORS.contains(tokens.getKeyword(index - 1))) {
+      startSum(index, offset);
+    }
     operand =
         new Operand(
             index,
