@@ -38,6 +38,9 @@ public final class ColumnPublisher {
    */
   private final Set<TableColumn> parentsOfSiblings = new HashSet<>();
 
+  /** The published columns with an index that reference each of the {@code referencedColumns}. */
+  private final Map<TableColumn, List<TableColumn>> indexedChildrenByParent = new HashMap<>();
+
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
   private final Set<TableColumn> activeColumns = new HashSet<>();
 
@@ -59,6 +62,9 @@ public final class ColumnPublisher {
         TableColumn parent = settings.findReference(column);
         if (parent != null && !referencedColumns.add(parent)) {
           parentsOfSiblings.add(parent);
+        }
+        if (parent != null && column.column().indexed()) {
+          indexedChildrenByParent.computeIfAbsent(parent, _ -> new ArrayList<>()).add(column);
         }
         List<List<Settings.KeyPart>> keys = settings.listForeignKeys(column);
         if (keys.size() > 1 || !spellingGroups.listSources(column).isEmpty()) {
@@ -304,7 +310,22 @@ public final class ColumnPublisher {
       throws SQLException {
     return parentsOfSiblings.contains(parent)
         && (!settings.localOverrides.getOrDefault(parent, true)
-            || new ColumnClassifier(settings).classifyColumn(child).local());
+            || new ColumnClassifier(settings).classifyColumn(child).local())
+        && keepsIndexesOfChildren(parent);
+  }
+
+  /**
+   * Returns whether the index of each child finds all the spellings that {@code parent} equates.
+   * Without that, each join of the children would scan one.
+   */
+  private boolean keepsIndexesOfChildren(TableColumn parent) throws SQLException {
+    for (TableColumn child : indexedChildrenByParent.getOrDefault(parent, List.of())) {
+      SchemaReader.Collation collation = reader.findCollation(child, parent);
+      if (collation == null || !collation.matchesProbes()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -317,9 +338,9 @@ public final class ColumnPublisher {
     TableColumn declaredParent = Settings.getParent(declaredParts, child);
     TableColumn visibleParent = settings.findVisibleColumn(declaredParent);
     // Without an index, which only `references` can lack, each row would scan the parent.
-    if (!(publishedNames.contains(visibleParent.table().name())
+    if (settings.findType(declaredParent) != ValueType.TEXT
+        || !(publishedNames.contains(visibleParent.table().name())
             || needsUnpublishedSpelling(child, visibleParent))
-        || settings.findType(declaredParent) != ValueType.TEXT
         || declaredParts.stream()
             .noneMatch(
                 part -> part.parent().column().indexed() || part.parent().column().unique())) {

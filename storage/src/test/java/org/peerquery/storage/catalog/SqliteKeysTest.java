@@ -357,6 +357,25 @@ class SqliteKeysTest {
     assertThat(scanRows(catalog, 0)).isEqualTo(scanRows(catalog, 1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"BINARY, BOX", "NOCASE, Box"})
+  void childrenOfAnUnpublishedParentKeepTheirIndexes(String collation, String expectedKey)
+      throws Exception {
+    String sql =
+        """
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO unit VALUES ('Box');
+        CREATE TABLE a (code TEXT REFERENCES unit); CREATE TABLE b (code TEXT COLLATE %s REFERENCES unit);
+        CREATE INDEX b_code ON b (code); INSERT INTO a VALUES ('BOX'); INSERT INTO b VALUES ('BOX')
+        """
+            .formatted(collation);
+    Catalog catalog = createCatalog(directory, sql, "tables: [a, b]");
+    assertThat(catalog.getSchema().tables().getLast().columns().getFirst().supportsLookups())
+        .isTrue();
+    assertThat(scanRows(catalog, 0))
+        .containsExactly("[" + expectedKey + "]")
+        .isEqualTo(scanRows(catalog, 1));
+  }
+
   @Test
   void keepsSpellingsThatTheDatabaseDistinguishes() throws Exception {
     String sql =
