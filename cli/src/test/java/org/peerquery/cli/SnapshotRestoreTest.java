@@ -20,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotRestoreTest {
   private static final String SUSPENSION = "nothing is published by itself";
 
+  /** Exceeds the interval at which a mirror reconciles its copies. */
+  private static final long RECONCILIATION_MILLIS = 25_000;
+
   private CommandNetwork network;
   private int maxYear = 1800;
 
@@ -27,6 +30,9 @@ class SnapshotRestoreTest {
   void createNetwork(@TempDir Path directory) throws IOException {
     network = new CommandNetwork(directory);
     network.createNetwork("bonn");
+  }
+
+  private void addSnapshotMember() throws IOException {
     network.createCatalog("gotha");
     writeConfig("gotha", "tables: [item]\npublish: snapshot");
     joinPeer("gotha");
@@ -40,7 +46,38 @@ class SnapshotRestoreTest {
   }
 
   @Test
+  void mirrorDeletesItsCopiesOnlyAfterAConfirmedRemoval() throws Exception {
+    backUpState("bonn");
+    addSnapshotMember();
+    network.createCatalog("jena");
+    writeConfig("jena", "tables: [item]\nmirror_capacity: 1GB");
+    joinPeer("jena");
+    network.waitUntilReady("jena");
+    network.killPeer("gotha");
+    writeConfig("gotha", "tables: [item]\npublish: snapshot\nmirrors: [jena]");
+    startPeer("gotha");
+    waitUntil(
+        "jena has a copy",
+        () -> checkSuccess(network.callPeer("gotha", "peer publish")).out().contains("jena"));
+    network.killPeer("gotha");
+
+    swapState("bonn");
+    network.startPeer("bonn");
+    network.waitUntilPhase("jena", "not_member");
+    Thread.sleep(RECONCILIATION_MILLIS);
+    swapState("bonn");
+    Path copies = network.resolveFile("jena", "state/mirrors/gotha");
+    assertThat(copies).isDirectoryContaining("glob:**.db");
+    startPeer("bonn");
+    waitUntil("jena answers for gotha", this::hasGothaRow);
+
+    checkSuccess(network.callPeer("bonn", "peer expel jena"));
+    waitUntil("jena deletes its copies", () -> !Files.exists(copies));
+  }
+
+  @Test
   void memberThatJoinsAgainPublishesByItselfUnlessItWasRestored() throws IOException {
+    addSnapshotMember();
     backUpState("gotha");
     checkSuccess(network.callPeer("gotha", "peer publish"));
     network.killPeer("gotha");
@@ -58,6 +95,7 @@ class SnapshotRestoreTest {
 
   @Test
   void departedMemberPublishesNothingAfterARecovery() throws IOException {
+    addSnapshotMember();
     checkSuccess(network.callPeer("gotha", "peer publish"));
     backUpState("bonn");
     checkSuccess(network.callPeer("gotha", "peer leave gotha"));
@@ -67,6 +105,7 @@ class SnapshotRestoreTest {
 
   @Test
   void intactMemberPublishesAfterRepeatedRecoveriesThatLoseManyPublishes() throws IOException {
+    addSnapshotMember();
     backUpState("bonn");
     for (int index = 0; index < 18; index++) {
       checkSuccess(network.callPeer("gotha", "peer publish"));
@@ -77,6 +116,7 @@ class SnapshotRestoreTest {
 
   @Test
   void newViewWithdrawsTheTableWhoseNameDiffersInCase() throws IOException {
+    addSnapshotMember();
     assertThat(hasGothaRow()).isTrue();
     network.killPeer("gotha");
     writeConfig(

@@ -261,7 +261,7 @@ public final class Peer implements AutoCloseable {
 
   /** A refusal of this peer's key is not enough, since a voter on an old disk refuses it too. */
   private boolean isRemovalConfirmed() {
-    return hasLeft || registry.isLockedOut() || members.findMember(settings.name()) == null;
+    return hasLeft || members.isRemovalConfirmed() || members.findMember(settings.name()) == null;
   }
 
   public PeerPhase getPhase() {

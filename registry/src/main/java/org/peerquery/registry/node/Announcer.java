@@ -119,18 +119,23 @@ final class Announcer implements AutoCloseable {
     }
     uninformedMembers.removeIf(member -> directory.findMember(member) == null);
     if (!uninformedMembers.isEmpty()) {
-      var announcement =
-          RegistryProto.Announcement.newBuilder()
-              .setHost(address.host())
-              .setPort(address.port())
-              .addAllGateways(address.gateways())
-              .setReplaced(saved.toProto())
-              .setDirectoryVersion(version)
-              .build();
+      var announcement = createAnnouncement(address, saved, version);
       uninformedMembers.forEach(member -> sendAnnouncement(member, announcement));
       Tasks.scheduleUnlessDone(
           new CompletableFuture<>(), timer, INTERVAL_MILLIS, () -> sendRound(address, replaced));
     }
+  }
+
+  /** {@code saved} is the sender's entry in {@code version} of the directory. */
+  static RegistryProto.Announcement createAnnouncement(
+      Address address, Member saved, long version) {
+    return RegistryProto.Announcement.newBuilder()
+        .setHost(address.host())
+        .setPort(address.port())
+        .addAllGateways(address.gateways())
+        .setReplaced(saved.toProto())
+        .setDirectoryVersion(version)
+        .build();
   }
 
   private void sendAnnouncement(String member, RegistryProto.Announcement announcement) {

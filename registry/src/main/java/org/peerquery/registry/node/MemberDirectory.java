@@ -36,6 +36,7 @@ public final class MemberDirectory implements AddressBook {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, AddressOverride> overrides = new ConcurrentHashMap<>();
   private volatile Index index;
+  private volatile boolean isRemovalConfirmed;
 
   /**
    * The file's second record: its writer's entry, with an address that the voters have not saved.
@@ -229,6 +230,15 @@ public final class MemberDirectory implements AddressBook {
             && override.saved.equals(findSavedMember(name))
         ? override
         : null;
+  }
+
+  /** Returns whether a later directory lacks this process's key, so that it cannot fetch that. */
+  public boolean isRemovalConfirmed() {
+    return isRemovalConfirmed;
+  }
+
+  void setRemovalConfirmed(boolean isConfirmed) {
+    isRemovalConfirmed = isConfirmed;
   }
 
   Path getStateDirectory() {

@@ -23,6 +23,8 @@ import org.peerquery.wire.Messages;
  * that a member's last contact outlives the voter that it polled. Methods block. Thread-safe.
  */
 final class NetworkSurvey {
+  private static final long ANNOUNCEMENT_TIMEOUT_MILLIS = 5_000;
+  private static final long SILENT_AFTER_MILLIS = Protocol.WATCH_MILLIS + 5_000;
   private static final long REPLY_TIMEOUT_MILLIS = 2_000;
   private static final long REFRESH_INTERVAL_MILLIS = 10_000;
 
@@ -57,7 +59,33 @@ final class NetworkSurvey {
   void refreshIfDue() {
     if (nextRefresh.isExpired()) {
       sendReceipt(readStatus());
+      announceAddress();
     }
+  }
+
+  /**
+   * A member on a disk from before this voter's move polls its former address. One member without a
+   * recent poll at a time gets the saved address, which bounds the connection attempts.
+   */
+  private void announceAddress() {
+    List<String> silentMembers =
+        directory.listMembers().stream().map(Member::name).filter(this::isSilent).toList();
+    long version = directory.getVersion();
+    Member saved = directory.findSavedMember(transport.getLocalName());
+    if (saved != null && !silentMembers.isEmpty()) {
+      var _ =
+          transport.sendRequest(
+              silentMembers.get(ThreadLocalRandom.current().nextInt(silentMembers.size())),
+              Protocol.ANNOUNCE,
+              Announcer.createAnnouncement(saved.address(), saved, version).toByteArray(),
+              Deadline.afterMillis(ANNOUNCEMENT_TIMEOUT_MILLIS));
+    }
+  }
+
+  private boolean isSilent(String member) {
+    ContactLog.Contact contact = contacts.findContact(member);
+    return !member.equals(transport.getLocalName())
+        && (contact == null || contact.getAge().toMillis() > SILENT_AFTER_MILLIS);
   }
 
   /**

@@ -46,6 +46,7 @@ final class Watcher implements AutoCloseable {
   private final SeenVersions seenVersions;
   private final JoinReceiptSender receiptSender;
   private final VoterFinder finder;
+  private final RemovalCheck removalCheck;
   private final List<Runnable> ownVersionListeners = new CopyOnWriteArrayList<>();
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
@@ -76,6 +77,8 @@ final class Watcher implements AutoCloseable {
     this.seenVersions = seenVersions;
     receiptSender = new JoinReceiptSender(transport, directory.getStateDirectory());
     finder = new VoterFinder(transport, directory);
+    removalCheck = new RemovalCheck(transport, directory);
+    transport.registerJoinHandler(Protocol.REMOVAL, removalCheck::handleRequest);
     this.replyHandler = replyHandler;
   }
 
@@ -183,6 +186,7 @@ final class Watcher implements AutoCloseable {
                 (status, failure) -> {
                   recordOutcome(voter, failure);
                   finder.recordPoll(failure == null && status.hasLeader());
+                  removalCheck.recordPoll(isLockedOut());
                   if (failure == null && status.hasLeader()) {
                     pollVoter(MIN_RETRY_MILLIS);
                   } else {

@@ -59,6 +59,9 @@ public final class Protocol {
   /** Any member adds to the revoked personal tokens that it holds for the sender. */
   public static final MessageType REVOCATIONS = new MessageType(38, "registry_revocations", true);
 
+  /** Any member tells a refused process whether the voters confirm its removal. */
+  public static final MessageType REMOVAL = new MessageType(39, "registry_removal", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

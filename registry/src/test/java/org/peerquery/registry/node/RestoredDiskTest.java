@@ -58,6 +58,17 @@ class RestoredDiskTest {
   }
 
   @Test
+  void restoredMemberFindsTheVoterThatHasMovedSinceItsBackup() throws IOException {
+    network.stopNodes("voter jena");
+    network.backUpState("jena");
+    network.startNodes("jena").startAtNewAddress("voter");
+    long version = network.awaitConfirmation("jena");
+    network.stopNodes("jena");
+    network.restoreState("jena");
+    assertThat(network.startNodes("jena").awaitConfirmation("jena")).isEqualTo(version);
+  }
+
+  @Test
   void returningMemberStopsRestoredVoterUntilRecovery() throws IOException {
     long version = network.putEdit("bonn", "voter", 0);
     network.confirmVersion("jena");
