@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.storage.config.PeerConfig;
 
@@ -305,6 +306,73 @@ class AcceptanceTest {
     Catalog catalog = startView("v", sql);
     executeSql(directory, "ALTER TABLE person ADD born TEXT");
     assertThat(listPublished(catalog)).hasSize(1);
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM gift UNION ALL SELECT * FROM loan | due TEXT, donor TEXT
+          SELECT * FROM gift UNION ALL SELECT * FROM loan | due TEXT, donor TEXT, remark TEXT
+          SELECT title FROM (SELECT * FROM gift UNION SELECT * FROM loan) | remark TEXT, due TEXT
+          WITH c(due, remark) AS (SELECT * FROM loan) SELECT * FROM c | due TEXT, donor TEXT
+          """)
+  void wildcardThatIsReadByPositionGivesNoAcceptedNameToAnotherColumn(
+      String sql, String loanColumns) throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE gift (title TEXT, note TEXT); CREATE TABLE loan (due TEXT, remark TEXT)");
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "DROP TABLE loan; CREATE TABLE loan (%s)".formatted(loanColumns));
+    if (loanColumns.split(",", -1).length == 3) {
+      executeSql(directory, "ALTER TABLE gift ADD donor TEXT");
+    }
+
+    assertThat(listPublished(catalog)).isEmpty();
+    assertThat(listPublished(startView("v", sql))).isEmpty();
+    startView("v", sql).acceptLayout();
+    assertThat(listPublished(startView("v", sql))).isNotEmpty();
+  }
+
+  @Test
+  void unionStaysPublishedIfItsTablesChangeAlike() throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE gift (note TEXT, title TEXT); CREATE TABLE loan (remark TEXT, label TEXT)");
+    Catalog catalog = startView("v", "SELECT * FROM gift UNION ALL SELECT * FROM loan");
+    executeSql(directory, "ALTER TABLE gift ADD donor TEXT; ALTER TABLE loan ADD lender TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.note", "v.title");
+    executeSql(directory, "ALTER TABLE gift DROP note; ALTER TABLE loan DROP remark");
+    assertThat(listPublished(catalog)).containsExactly("v.title");
+
+    executeSql(directory, "CREATE TABLE old_gift (title TEXT, donor TEXT)");
+    assertThat(listPublished(startView("v", "SELECT * FROM gift UNION SELECT * FROM old_gift")))
+        .containsExactly("v.title");
+  }
+
+  @Test
+  void indexHintDoesNotChangeWhatIsWithheld() throws Exception {
+    createLoanTable();
+    Catalog catalog =
+        startView(
+            "v",
+            "SELECT name, due FROM (SELECT *, name AS due FROM person, loan INDEXED BY \"by_note\")");
+    executeSql(directory, "ALTER TABLE person ADD born TEXT; ALTER TABLE loan ADD born TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name", "v.due");
+    executeSql(directory, "ALTER TABLE loan ADD due TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+  }
+
+  @Test
+  void withholdsAViewOfATableWithArgumentsIfANewColumnRepeatsAName() throws Exception {
+    createLoanTable();
+    executeSql(directory, "CREATE VIRTUAL TABLE search USING fts5(body)");
+    Catalog catalog = startView("v", "SELECT note FROM (SELECT * FROM person, loan, search('a'))");
+    executeSql(directory, "ALTER TABLE person ADD born TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.note");
     executeSql(directory, "ALTER TABLE person ADD note TEXT");
     assertThat(listPublished(catalog)).isEmpty();
   }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.StoredTables;
@@ -33,6 +36,10 @@ import org.sqlite.core.Codes;
 final class ViewBindings {
   /** The address, the opcode and three operands. Later fields can hold names or pointers. */
   private static final int COMPARED_FIELD_COUNT = 5;
+
+  /** The empty tables have no indexes, and a hint changes no binding. */
+  private static final Pattern INDEX_HINT =
+      Pattern.compile("(?iU)\\bINDEXED\\s+BY\\s+(?:\\w+|`(?:[^`]|``)+`|\\[[^\\]]+\\])");
 
   private record ColumnChange(String source, String column, boolean isAdded) {}
 
@@ -84,6 +91,9 @@ final class ViewBindings {
     Set<String> rebound = new HashSet<>();
     // A stored view gets other columns from its tables, or from a new definition.
     for (boolean expandsViews : List.of(true, false)) {
+      if (hasMisalignedWildcard(earlierColumnsBySource, expandsViews)) {
+        return Set.copyOf(StoredTables.listColumnNames(view));
+      }
       List<ColumnChange> changes =
           listChanges(earlierColumnsBySource).stream()
               .filter(change -> definitionsBySource.containsKey(change.source()) != expandsViews)
@@ -93,7 +103,7 @@ final class ViewBindings {
       }
       try (Connection current = createSchema(changes, List.of(), expandsViews)) {
         if (compileColumns(current, StoredTables.listColumnNames(view)) == null) {
-          // An empty table has no index for INDEXED BY, and takes no arguments.
+          // An empty table takes no arguments, and those of a UNION can now differ in width.
           if (changes.stream().anyMatch(this::repeatsName)) {
             rebound.addAll(StoredTables.listColumnNames(view));
           }
@@ -108,15 +118,75 @@ final class ViewBindings {
     return rebound;
   }
 
+  /**
+   * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
+   * UNION} or a list of column names, so that it can have the name of another column.
+   */
+  private boolean hasMisalignedWildcard(
+      Map<String, List<String>> earlierColumnsBySource, boolean expandsViews) throws SQLException {
+    Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
+    Set<String> shiftedSources = new HashSet<>();
+    columnsBySource.forEach(
+        (source, columns) -> {
+          if (expandsViews && definitionsBySource.containsKey(source)) {
+            return;
+          }
+          List<String> earlierColumns = getEarlierColumns(earlierColumnsBySource, source);
+          List<Integer> indexes =
+              columns.stream()
+                  .map(column -> StoredTables.findName(earlierColumns, column))
+                  .map(name -> name == null ? -1 : earlierColumns.indexOf(name))
+                  .toList();
+          earlierIndexesBySource.put(source, indexes);
+          if (IntStream.range(0, Math.min(earlierColumns.size(), indexes.size()))
+              .anyMatch(index -> indexes.get(index) != index)) {
+            shiftedSources.add(source);
+          }
+        });
+    if (shiftedSources.isEmpty() || !compilesWithExtraColumns(List.of(), expandsViews)) {
+      return false;
+    }
+    List<String> positionalSources = new ArrayList<>();
+    for (String source : earlierIndexesBySource.keySet()) {
+      if (!compilesWithExtraColumns(List.of(source), expandsViews)) {
+        positionalSources.add(source);
+      }
+    }
+    if (Collections.disjoint(positionalSources, shiftedSources)) {
+      return false;
+    }
+    // If the wildcards give the names themselves and still match, acceptance by name suffices.
+    boolean areAligned =
+        positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
+            || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1;
+    return !areAligned || !compilesWithExtraColumns(positionalSources, expandsViews);
+  }
+
+  /** Returns whether the view is valid if each of {@code sources} has one more column. */
+  private boolean compilesWithExtraColumns(List<String> sources, boolean expandsViews)
+      throws SQLException {
+    List<ColumnChange> absentColumns =
+        sources.stream().map(source -> new ColumnChange(source, "peerquery_extra", false)).toList();
+    try (Connection schema = createSchema(absentColumns, List.of(), expandsViews)) {
+      return compileColumns(schema, List.of()) != null;
+    }
+  }
+
+  /** A source without a record counts as unchanged. */
+  private List<String> getEarlierColumns(
+      Map<String, List<String>> earlierColumnsBySource, String source) {
+    String earlierName = StoredTables.findName(earlierColumnsBySource.keySet(), source);
+    return Objects.requireNonNull(
+        earlierName == null
+            ? columnsBySource.get(source)
+            : earlierColumnsBySource.get(earlierName));
+  }
+
   private List<ColumnChange> listChanges(Map<String, List<String>> earlierColumnsBySource) {
     List<ColumnChange> changes = new ArrayList<>();
     columnsBySource.forEach(
         (source, columns) -> {
-          String earlierName = StoredTables.findName(earlierColumnsBySource.keySet(), source);
-          List<String> earlierColumns =
-              earlierName == null
-                  ? columns
-                  : Objects.requireNonNull(earlierColumnsBySource.get(earlierName));
+          List<String> earlierColumns = getEarlierColumns(earlierColumnsBySource, source);
           columns.stream()
               .filter(column -> StoredTables.findName(earlierColumns, column) == null)
               .forEach(column -> changes.add(new ColumnChange(source, column, true)));
@@ -185,7 +255,7 @@ final class ViewBindings {
           Jdbc.executeSql(
               schema,
               definition != null
-                  ? QuotedNameChecker.replaceDoubleQuotes(definition)
+                  ? normalizeSql(definition)
                   : "CREATE TABLE %s (%s)"
                       .formatted(Jdbc.quoteIdentifier(source.getKey()), formatNames(columns)));
         } catch (SQLException e) {
@@ -206,13 +276,17 @@ final class ViewBindings {
         "EXPLAIN SELECT %s FROM %s"
             .formatted(columns.isEmpty() ? "1" : formatNames(columns), view.fromSql());
     try {
-      return Jdbc.queryRows(schema, QuotedNameChecker.replaceDoubleQuotes(sql)).stream()
+      return Jdbc.queryRows(schema, normalizeSql(sql)).stream()
           .map(instruction -> Arrays.asList(instruction).subList(0, COMPARED_FIELD_COUNT))
           .toList();
     } catch (SQLException e) {
       requireInvalidSql(e);
       return null;
     }
+  }
+
+  private static String normalizeSql(String sql) {
+    return INDEX_HINT.matcher(QuotedNameChecker.replaceDoubleQuotes(sql)).replaceAll("");
   }
 
   private static String formatNames(List<String> names) {
