@@ -10,7 +10,7 @@ member was unreached.
 **Fix.** Before such an attempt, the owner commits its current snapshot again, which rules out the earlier commits. If that fails, so does
 the publish, without an export.
 
-**Not covered.** A member without a current snapshot has none to commit again. It loses none either, but needs a further publish.
+**Not covered.** A member without a current snapshot has none to commit again. It [repeats its first publish](bug-first-publish-names-deleted-file.md) instead.
 
 **Test.** `PublisherTest.delayedCommitOfTheFirstOfThreeAttemptsFindsItsFile` failed before.
 `snapshots/delayed_commit_names_deleted_file.py` failed before, and passes now.

@@ -10,7 +10,7 @@ this release stayed readable.
 **Fix.** `accepted-layout.json` of 0.2.0 says which names were views. Those that `peer.yaml` lacks are withdrawn, also while the database is down.
 Its SQL cannot spare the unedited views, since it is that of the last start, not of the last export.
 
-The file keeps a view's SQL when a stored table takes its name. Since the file can be lost, a table that the database's current layout lacks is withdrawn too.
+The file keeps a view's SQL when a stored table takes its name. If the file is lost, a table that the database's current layout lacks is withdrawn too.
 
 **Not covered.** If that file is lost, the view stays until the next publish while the database is down or has a table of its name.
 

@@ -225,6 +225,23 @@ final class SnapshotFaultClusterTest {
     assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"all", "[letter, note]"})
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void storedTableThatIsAbsentDuringTheUpgradeStaysPublished(String tables) throws Exception {
+    Path config = resolveOwner().resolve("peer.yaml");
+    String settings = "tables: " + tables + "\n" + OWNER_SETTINGS;
+    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM letter");
+    startPreviousRelease();
+    Files.writeString(config, settings);
+    SqliteFixture.executeSql(resolveOwner(), "ALTER TABLE note RENAME TO note_reload");
+
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
+    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
+  }
+
   @Test
   void recoveredVoterPublishesOnlyOnCommand() throws Exception {
     Files.writeString(

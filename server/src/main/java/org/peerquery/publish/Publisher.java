@@ -97,6 +97,10 @@ public final class Publisher implements AutoCloseable {
   private final SnapshotRetention retention;
   private final RefreshSchedule schedule;
   private final boolean publishesSnapshots;
+
+  /** Whether this process started without the record of accepted tables and views. */
+  private final boolean hasLostAcceptedLayout;
+
   private final Thread thread =
       Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
 
@@ -143,6 +147,12 @@ public final class Publisher implements AutoCloseable {
   /** Whether a commit that was sent may still take effect. A start cannot rule that out. */
   private boolean hasUndecidedCommit = true;
 
+  /**
+   * Whether a delayed commit of the first publish can name a deleted file. Without a current
+   * snapshot nothing can fence it, so the publish is then repeated, also if the refresh is manual.
+   */
+  private boolean mayLoseFirstSnapshot;
+
   /** Whether this process has tried to add the equal rows that release 0.2.0 omitted. */
   private boolean hasTriedEqualRows;
 
@@ -168,6 +178,7 @@ public final class Publisher implements AutoCloseable {
     this.mirrors = mirrors;
     this.live = live;
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
+    hasLostAcceptedLayout = catalog.getAcceptedLayout().tables().isEmpty();
     isSwitchingMode = publishesSnapshots;
     log =
         new PublishLog(
@@ -333,8 +344,9 @@ public final class Publisher implements AutoCloseable {
     boolean hasAbandonedSnapshot =
         !publishesSnapshots
             && retention.hasUncommittedSnapshot(manifest == null ? 0 : manifest.version());
+    mayLoseFirstSnapshot &= current == null;
     Instant start =
-        hasAbandonedSnapshot
+        hasAbandonedSnapshot || mayLoseFirstSnapshot
             ? schedule.getEarliestStart(now)
             : schedule.findNextStart(manifest, isValid, now);
     String suspension = findSuspension(manifest);
@@ -454,6 +466,10 @@ public final class Publisher implements AutoCloseable {
     if (!isRequested && suspension != null) {
       throw new PeerQueryException(ErrorCode.UNAVAILABLE, suspension);
     }
+    mayLoseFirstSnapshot |=
+        publishesSnapshots
+            && (base == null || !base.hasSnapshot())
+            && retention.isAtUncommittedLimit(base == null ? 0 : base.version());
     if (base != null && hasUndecidedCommit && retention.isAtUncommittedLimit(base.version())) {
       base = fenceUndecidedCommits(base);
     }
@@ -581,7 +597,10 @@ public final class Publisher implements AutoCloseable {
     // Release 0.2.0 recorded only a hash of peer.yaml, so after an edit each view counts as edited.
     return views == null && log.hasConfigChanged(manifest)
         ? WithdrawnTables.encodeDeletedViews(
-            catalog.getAcceptedLayout(), catalog.getConfig(), layout, catalog.findLayout())
+            catalog.getAcceptedLayout(),
+            catalog.getConfig(),
+            layout,
+            hasLostAcceptedLayout ? catalog.findLayout() : null)
         : views;
   }
 

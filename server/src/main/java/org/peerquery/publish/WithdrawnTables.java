@@ -39,10 +39,10 @@ final class WithdrawnTables {
 
   /**
    * Returns the views that {@code accepted} records and {@code config} lacks. Under {@code tables:
-   * all}, nothing else distinguishes their names from those of stored tables. That record can be
-   * lost, so each table of {@code exported} that {@code current} lacks counts too.
+   * all}, nothing else distinguishes their names from those of stored tables. After a loss of that
+   * record, each table of {@code exported} that {@code current} lacks counts too.
    *
-   * @param current the layout of the database, or null if that cannot be read
+   * @param current the layout of the database, or null if that cannot be read or no record was lost
    */
   static SnapshotProto.PublishLog.Views encodeDeletedViews(
       AcceptedLayout accepted,

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.mirror.MirrorNetwork;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
@@ -93,20 +94,7 @@ final class PublisherTest {
     try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
         LiveEvaluator live = createEvaluator(catalog)) {
       MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
-      ManifestRegistry registry =
-          (ManifestRegistry)
-              Proxy.newProxyInstance(
-                  getClass().getClassLoader(),
-                  new Class<?>[] {ManifestRegistry.class},
-                  (_, method, arguments) -> {
-                    if (method.getName().equals("commitManifest") && delaysCommits.get()) {
-                      delayedCommits.add(arguments);
-                      return CompletableFuture.failedFuture(
-                          new PeerQueryException(
-                              ErrorCode.OUTCOME_UNKNOWN, "the commit is delayed"));
-                    }
-                    return method.invoke(node.getRegistry(), arguments);
-                  });
+      ManifestRegistry registry = createDelayingRegistry(node, delaysCommits, delayedCommits);
       try (Publisher publisher =
           new Publisher(
               "weimar",
@@ -137,6 +125,66 @@ final class PublisherTest {
             .isEqualTo(3);
       }
     }
+  }
+
+  @Test
+  void firstPublishIsRepeatedIfItsDelayedCommitNamesADeletedFile() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT)",
+            "tables: all\npublish: snapshot\nrefresh: manual");
+    AtomicBoolean delaysCommits = new AtomicBoolean(true);
+    List<Object[]> delayedCommits = new CopyOnWriteArrayList<>();
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(catalog)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      try (Publisher publisher =
+          new Publisher(
+              "weimar",
+              createDelayingRegistry(node, delaysCommits, delayedCommits),
+              catalog,
+              node.store(),
+              node.service(),
+              live,
+              directory.resolve("publish.state"))) {
+        publisher.startPublishing(() -> {});
+        waitUntil("the first commit is sent", () -> !delayedCommits.isEmpty());
+        for (int attempt = 0; attempt < 2; attempt++) {
+          SqliteFixture.executeSql(directory, "INSERT INTO t VALUES ('" + attempt + "')");
+          assertThatThrownBy(() -> publisher.requestPublish().get())
+              .hasMessageContaining("delayed");
+        }
+        Manifest first = (Manifest) delayedCommits.getFirst()[1];
+        waitUntil(
+            "its file is deleted", () -> node.store().findSnapshot(first.snapshotId()) == null);
+
+        node.getRegistry()
+            .commitManifest(
+                0, first, (Layout) delayedCommits.getFirst()[2], Deadline.afterMillis(10_000))
+            .get();
+        delaysCommits.set(false);
+
+        waitUntil("the member has its snapshot", () -> !publisher.isSnapshotMissing());
+      }
+    }
+  }
+
+  /** Returns a registry that puts the arguments of commits in {@code delayedCommits} instead. */
+  private ManifestRegistry createDelayingRegistry(
+      MirrorNetwork.Node node, AtomicBoolean delaysCommits, List<Object[]> delayedCommits) {
+    return (ManifestRegistry)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ManifestRegistry.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("commitManifest") && delaysCommits.get()) {
+                delayedCommits.add(arguments);
+                return CompletableFuture.failedFuture(
+                    new PeerQueryException(ErrorCode.OUTCOME_UNKNOWN, "the commit is delayed"));
+              }
+              return method.invoke(node.getRegistry(), arguments);
+            });
   }
 
   @ParameterizedTest
