@@ -145,6 +145,41 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
+  @ExpectedToFail("the sources of a view on a server are not recorded")
+  void newColumnOfASubqueryTakesNoUnqualifiedName() throws Exception {
+    checkNewColumnIsHidden(
+        "unqualified",
+        "SELECT title, (SELECT note FROM loan) AS note FROM gift",
+        "ALTER TABLE loan ADD note VARCHAR(20) DEFAULT 'private'");
+  }
+
+  @Test
+  @ExpectedToFail("the sources of a view on a server are not recorded")
+  void newColumnOfAUnionTakesNoAcceptedPosition() throws Exception {
+    checkNewColumnIsHidden(
+        "positional",
+        "SELECT * FROM gift UNION ALL SELECT * FROM loan",
+        "ALTER TABLE loan DROP remark, ADD donor VARCHAR(20) DEFAULT 'private'");
+  }
+
+  private void checkNewColumnIsHidden(String database, String viewSql, String changeSql)
+      throws Exception {
+    Catalog catalog =
+        createCatalog(
+            database,
+            """
+            CREATE TABLE gift (title TEXT, note TEXT); INSERT INTO gift VALUES ('a', 'b');
+            CREATE TABLE loan (title TEXT, remark TEXT); INSERT INTO loan VALUES ('c', 'd')
+            """,
+            "tables: []\nviews:\n  v: " + viewSql);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(database, changeSql);
+    List<String> rows =
+        catalog.refreshLayout().tables().isEmpty() ? List.of() : SqliteFixture.scanRows(catalog, 0);
+    assertThat(rows).noneMatch(row -> row.contains("private"));
+  }
+
+  @Test
   void lockedTableThatIsNotAcceptedFailsNoOther() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
