@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.NameMatcher.Reference;
 import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
@@ -121,9 +123,7 @@ public final class MappingDrafter {
         rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);
       } else if (match != null
           && !match.local()
-          && NameMatcher.holdsPartialKey(source, from, match)
-          && NameMatcher.holdsNaturalKey(target, table, column)) {
-        // The copy would link all rows that agree on this part of their key.
+          && linksUnrelatedRows(from, match, table, column)) {
         rule.assignColumn(column, null, false);
       } else if (match != null) {
         rule.assignColumn(
@@ -140,6 +140,59 @@ public final class MappingDrafter {
         rule.assignColumn(column, holder, holder != null);
       }
     }
+  }
+
+  /**
+   * Returns whether a copy of {@code match} into {@code column} would link rows by values that are
+   * only a part of the source's key, or are not the key by which the source links them.
+   */
+  private boolean linksUnrelatedRows(Table from, Column match, Table table, Column column) {
+    if (NameMatcher.holdsPartialKey(source, from, match)
+        && NameMatcher.holdsNaturalKey(target, table, column)) {
+      return true;
+    }
+    ColumnId keyId = target.findReference(NameMatcher.locateColumn(target, table, column));
+    if (keyId == null || !target.isNaturalKey(keyId)) {
+      return false;
+    }
+    Table parent = target.tables().get(keyId.tableIndex());
+    Table sourceParent = NameMatcher.findTable(source, parent);
+    // Two rules that split one source row get a key clause, which keeps that row together.
+    if (sourceParent == null || (sourceParent.equals(from) && !parent.equals(table))) {
+      return false;
+    }
+    Column key = target.getColumn(keyId);
+    Set<Column> copiedKey = new HashSet<>();
+    for (Column part :
+        NameMatcher.isCompositeKeyPart(target, parent, key)
+            ? listReferencedColumns(target, table, parent)
+            : List.of(key)) {
+      Column sourcePart = NameMatcher.findColumn(sourceParent, part.name());
+      // A key with an unfilled part links nothing.
+      if (sourcePart == null || sourcePart.unique()) {
+        return false;
+      }
+      copiedKey.add(sourcePart);
+    }
+    List<Column> primaryKey =
+        sourceParent.primaryKey().stream().map(sourceParent.columns()::get).toList();
+    if (!primaryKey.isEmpty() && copiedKey.containsAll(primaryKey)) {
+      return false;
+    }
+    List<Column> referencedKey = listReferencedColumns(source, from, sourceParent);
+    return referencedKey.isEmpty()
+        ? primaryKey.containsAll(copiedKey)
+        : !copiedKey.containsAll(referencedKey);
+  }
+
+  /** Lists the columns of {@code parent} that the foreign keys of {@code child} reference. */
+  private static List<Column> listReferencedColumns(Layout layout, Table child, Table parent) {
+    return child.columns().stream()
+        .filter(column -> parent.name().equals(column.referencedTable()))
+        .map(column -> layout.findReference(NameMatcher.locateColumn(layout, child, column)))
+        .filter(Objects::nonNull)
+        .map(layout::getColumn)
+        .toList();
   }
 
   private @Nullable String draftValue(RuleDraft rule, Column match, Column column) {

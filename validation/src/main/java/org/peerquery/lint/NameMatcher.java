@@ -175,12 +175,12 @@ final class NameMatcher {
         && !holdsPartialKey(layout, table, column);
   }
 
-  private static ColumnId locateColumn(Layout layout, Table table, Column column) {
+  static ColumnId locateColumn(Layout layout, Table table, Column column) {
     return Objects.requireNonNull(layout.findColumn(table.name(), column.name()));
   }
 
   /** A composite key is a primary key, or several columns that one table references. */
-  private static boolean isCompositeKeyPart(Layout layout, Table table, Column column) {
+  static boolean isCompositeKeyPart(Layout layout, Table table, Column column) {
     int index = table.columns().indexOf(column);
     if (column.unique() || table.primaryKey().equals(List.of(index))) {
       return false;

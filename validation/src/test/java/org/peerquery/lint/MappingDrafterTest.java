@@ -71,6 +71,47 @@ class MappingDrafterTest {
     assertThat(NameMatcher.findReference(single, code)).isNotNull();
   }
 
+  @Test
+  void fillsNoForeignKeyThatIsShorterThanThatOfTheSource() {
+    Layout three = createKeyedLayout(List.of("fonds", "box", "code"));
+    Layout two = createKeyedLayout(List.of("box", "code"));
+    assertThat(draftItemRule(three, two)).doesNotContain("s.box", "s.code");
+    assertThat(draftItemRule(three, three)).contains("s.fonds", "s.box", "s.code");
+    assertThat(draftItemRule(two, two)).contains("s.box", "s.code");
+  }
+
+  @Test
+  void fillsAForeignKeyByNameOnlyIfTheSourceHasNoOtherLink() {
+    graph.addPeers("linked", "folder: id, code", "item: id, folder_id folder, code");
+    graph.addPeers("unlinked", "folder: id, code", "item: id, code");
+    Layout target = createKeyedLayout(List.of("code"));
+    assertThat(draftItemRule(graph.getGraph().getLayout("linked"), target))
+        .doesNotContain("s.code");
+    assertThat(draftItemRule(graph.getGraph().getLayout("unlinked"), target)).contains("s.code");
+  }
+
+  private static String draftItemRule(Layout source, Layout target) {
+    String draft = MappingDrafter.draftMapping("a", source, "b", target);
+    return draft.substring(draft.indexOf("INSERT INTO b.item"));
+  }
+
+  /** Returns a folder whose primary key has {@code keyNames}, and an item that references it. */
+  private static Layout createKeyedLayout(List<String> keyNames) {
+    List<Column> folderColumns = new ArrayList<>();
+    List<Column> itemColumns = new ArrayList<>();
+    List<Integer> primaryKey = new ArrayList<>();
+    for (String name : keyNames) {
+      primaryKey.add(folderColumns.size());
+      folderColumns.add(new Column(name, ValueType.TEXT, false, false, false, null));
+      itemColumns.add(
+          new Column(name, ValueType.TEXT, false, false, false, "folder", name, false, null));
+    }
+    return new Layout(
+        List.of(
+            new Table("folder", folderColumns, primaryKey, List.of(), null, null),
+            new Table("item", itemColumns, List.of(), List.of(), null, null)));
+  }
+
   /** Returns folder(fonds, code) and item(fonds, code), whose {@code foreignKey} references it. */
   private static Layout createFolderLayout(
       boolean isLocal, List<Integer> primaryKey, List<String> foreignKey) {
