@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.reference.CaseFile;
@@ -50,6 +52,12 @@ final class CaseFilesTest {
   Stream<DynamicTest> plannerAndExecutorGiveTheExpectedRowsCompletely() {
     return CaseFile.readAllCases().stream()
         .map(caseFile -> dynamicTest(caseFile.name(), () -> assertCompleteRows(caseFile)));
+  }
+
+  @Test
+  @ExpectedToFail("each such mapping adds self-joins, so the plan reaches the rewriting limit")
+  void chainOfKeysFromTrimGivesACompleteAnswer() {
+    assertCompleteRows(CaseFile.readCase(Path.of("testing/cases/open/key_from_trim_chain.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {
