@@ -7,7 +7,7 @@
 - **Fix:** A split covers all rows of the key, and under `SET KEYS BY ROW` one side can be a joined row. Without `SET KEYS`, a key from joined tables is refused as `ambiguous_key` unless keys of the source
   determine its rows. Both remedies save. Clause 2 by default was rejected, because it would silently split the sheets that saved mappings merge on purpose.
 - **Changed answers:** Saved mappings with `SET KEYS BY ROW` and such a key keep those rows apart. Those without `SET KEYS` stay in force and can still cross rows; `network check` reports them.
-- **Rejected:** Letting both sides of a split be joined rows. It gave clause 2 to keys of institutions in three generated mappings.
+- **Rejected:** Letting both sides of a split be joined rows. It gave clause 2 to keys of institutions in three generated mappings. [A later fix](bug-key-between-joined-rows.md) covers rules without a common column.
 - **Test:** The case `key_by_row_without_parent`, and `KeyCheckTest.refusesAKeyFromJoinedTablesUntilTheMappingDecides`.
 - **Script:** The saves and queries of that case on processes failed before and pass now.
 - **Cost:** Not timed.

@@ -1,10 +1,12 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
@@ -90,7 +92,7 @@ public final class KeyClassifier {
     }
     Predicate<List<KeyUse>> qualifies =
         keyMode == KeyMode.BY_ROW
-            ? group -> splitsRow(group) || splitsColumns(group, true)
+            ? group -> splitsRow(group) || splitsColumns(group, true) || linksDisjointColumns(group)
             : group -> splitsRow(group) && !spreadsRecord(group);
     if (!groups.stream().allMatch(qualifies)) {
       return KeyClause.VALUE;
@@ -123,19 +125,41 @@ public final class KeyClassifier {
    * includesJoinedRows}, one of the two columns can belong to another row.
    */
   private boolean splitsColumns(List<KeyUse> group, boolean includesJoinedRows) {
+    return hasColumnPair(
+        group,
+        includesJoinedRows,
+        (columns, others) ->
+            !columns.containsAll(others)
+                && columns.stream()
+                    .anyMatch(column -> column.keyRowIndex() >= 0 && !others.contains(column)));
+  }
+
+  /**
+   * Returns whether two rules make the key from the same shared columns, and write other columns of
+   * any of their rows, but none in common.
+   */
+  private boolean linksDisjointColumns(List<KeyUse> group) {
+    return hasColumnPair(
+        group,
+        true,
+        (columns, others) ->
+            !columns.isEmpty() && !others.isEmpty() && Collections.disjoint(columns, others));
+  }
+
+  /** Tests the written columns of each two uses whose filters admit the same rows of the key. */
+  private boolean hasColumnPair(
+      List<KeyUse> group,
+      boolean includesJoinedRows,
+      BiPredicate<Set<KeyUse.RowColumn>, Set<KeyUse.RowColumn>> predicate) {
     record Projection(Set<KeyUse.RowColumn> columns, Map<KeyUse.RowColumn, Object> requiredValues) {
-      boolean complements(Projection other) {
-        return !columns.containsAll(other.columns)
-            && columns.stream()
-                .anyMatch(column -> column.keyRowIndex() >= 0 && !other.columns.contains(column))
-            && requiredValues.entrySet().stream()
-                .allMatch(
-                    entry ->
-                        entry
-                            .getValue()
-                            .equals(
-                                other.requiredValues.getOrDefault(
-                                    entry.getKey(), entry.getValue())));
+      boolean overlapsRows(Projection other) {
+        return requiredValues.entrySet().stream()
+            .allMatch(
+                entry ->
+                    entry
+                        .getValue()
+                        .equals(
+                            other.requiredValues.getOrDefault(entry.getKey(), entry.getValue())));
       }
     }
     if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout)) {
@@ -149,7 +173,14 @@ public final class KeyClassifier {
                         use.collectWrittenColumns(includesJoinedRows), use.collectRequiredValues()))
             .distinct()
             .toList();
-    return projections.stream().anyMatch(each -> projections.stream().anyMatch(each::complements));
+    return projections.stream()
+        .anyMatch(
+            each ->
+                projections.stream()
+                    .anyMatch(
+                        other ->
+                            predicate.test(each.columns, other.columns)
+                                && each.overlapsRows(other)));
   }
 
   /** Returns whether the exception for attribute-value sources applies. */

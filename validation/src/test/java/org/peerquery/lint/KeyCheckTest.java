@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.PeerQueryException;
 
 final class KeyCheckTest {
@@ -46,6 +47,22 @@ final class KeyCheckTest {
         INSERT INTO n.writer (item_id, name) SELECT MAKE_KEY('item', %1$s), l.sender FROM %2$s
         """
         .formatted(keyArguments, "p.letter l JOIN p.fonds f ON f.id = l.fonds_id");
+  }
+
+  @Test
+  @ExpectedToFail("the same form also keys an entity by its name, so only the sample checks it")
+  void refusesAKeyThatAloneLinksColumnsOfJoinedRows() {
+    graph.addPeers(
+        "p", "letter: id, box", "sender: letter_id letter, name", "note: letter_id letter, body");
+    graph.addPeers("q", "box: id, code", "sender: box_id box, name", "note: box_id box, body");
+    String rules =
+        """
+        INSERT INTO q.sender SELECT MAKE_KEY('box', l.box), s.name
+        FROM p.letter l JOIN p.sender s ON s.letter_id = l.id;
+        INSERT INTO q.note SELECT MAKE_KEY('box', l.box), n.body
+        FROM p.letter l JOIN p.note n ON n.letter_id = l.id;
+        """;
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
   }
 
   @Test
