@@ -80,6 +80,27 @@ class RestoredTokensTest {
     assertThat(network.readLog("gotha")).contains("[revoked] stay revoked");
   }
 
+  @Test
+  void soleVoterRepeatsARevocationUntilEachMemberHasIt() throws IOException {
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    String revoked = createToken("bonn", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("bonn"));
+    assertThat(checkSuccess(network.callPeer("bonn", "peer token revoke revoked")).err())
+        .contains("too few voters have stored that");
+    network.startPeer("jena");
+    waitUntil(
+        "jena has stored the revocation",
+        () -> Files.exists(network.resolveFile("jena", "state/registry/revocations/bonn")));
+    network.killPeer("gotha");
+    restoreTokens("bonn", backup);
+    waitUntil("bonn has read it", () -> network.readLog("bonn").contains("[revoked] stay revoked"));
+    network.waitUntilReady("bonn");
+    assertThat(listMembers("bonn", revoked).err()).contains("token");
+  }
+
   private String createToken(String peer, String name) throws IOException {
     return checkSuccess(network.callPeer(peer, "peer token create " + name)).out().strip();
   }

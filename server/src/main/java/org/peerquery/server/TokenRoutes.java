@@ -17,7 +17,7 @@ import org.peerquery.server.http.Routes;
 /** The endpoints that create, list and revoke {@link PersonalTokens}. */
 final class TokenRoutes {
   private static final String UNSTORED_WARNING =
-      "the token is refused from now on, but too few voters have stored that; this peer keeps sending it, and until then a restore from a backup revives the token";
+      "the token is refused from now on, but too few voters have stored that (at a sole voter: not all members); this peer keeps sending it, and until then a restore from a backup revives the token";
 
   private TokenRoutes() {}
 

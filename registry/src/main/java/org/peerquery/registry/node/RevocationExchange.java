@@ -25,7 +25,8 @@ import org.peerquery.wire.Messages;
  * while there are only one or two voters.
  *
  * <p>A write needs a majority of the voters without this member. A read may count this member, so
- * it needs no more voters than a query, and still shares another voter with each write.
+ * it needs no more voters than a query, and still shares another voter with each write. A sole
+ * voter reads from any one holder, so its write needs all of them.
  */
 public record RevocationExchange(Transport transport, MemberDirectory members) {
   static final int MAX_ID_COUNT = 1 << 16;
@@ -68,7 +69,10 @@ public record RevocationExchange(Transport transport, MemberDirectory members) {
     readers.add(localName);
     Set<String> writers = new HashSet<>(replies.keySet());
     writers.removeIf(holder -> !Objects.requireNonNull(replies.get(holder)).getIsStored());
-    boolean isWritten = holders.isEmpty() || !writers.isEmpty();
+    boolean isWritten =
+        voters.voters().equals(List.of(localName))
+            ? writers.containsAll(holders)
+            : !writers.isEmpty();
     if (voters.canBeRolledBack()) {
       writers.add(localName);
     }
