@@ -115,6 +115,26 @@ class SnapshotRestoreTest {
   }
 
   @Test
+  void voterRestoredToItsLiveStateSwitchesToSnapshotsOnlyOnCommand() throws IOException {
+    checkSuccess(network.callPeer("bonn", "peer publish"));
+    backUpState("bonn");
+    writeConfig("bonn", "tables: [item]\npublish: snapshot");
+    recoverState(1);
+    network.startPeer("bonn");
+    waitUntil("bonn suspends its refresh", () -> network.readLog("bonn").contains(SUSPENSION));
+    assertThat(listTitles(network.queryTitles("bonn", maxYear))).isEmpty();
+
+    network.killPeer("bonn");
+    writeConfig("bonn", "tables: [item]");
+    startPeer("bonn");
+    checkSuccess(network.callPeer("bonn", "peer publish"));
+    network.killPeer("bonn");
+    writeConfig("bonn", "tables: [item]\npublish: snapshot");
+    startPeer("bonn");
+    assertThat(network.readLog("bonn")).doesNotContain(SUSPENSION);
+  }
+
+  @Test
   void newViewWithdrawsTheTableWhoseNameDiffersInCase() throws IOException {
     addSnapshotMember();
     assertThat(hasGothaRow()).isTrue();
@@ -160,13 +180,17 @@ class SnapshotRestoreTest {
   }
 
   private void recoverVoter(int recoveryCount) throws IOException {
+    recoverState(recoveryCount);
+    startPeer("bonn");
+  }
+
+  private void recoverState(int recoveryCount) throws IOException {
     swapState("bonn");
     for (int index = 0; index < recoveryCount; index++) {
       checkSuccess(
           CommandNetwork.runWords(
               "peer recover --accept-data-loss --state", network.resolveFile("bonn", "state")));
     }
-    startPeer("bonn");
   }
 
   private void backUpState(String peer) throws IOException {

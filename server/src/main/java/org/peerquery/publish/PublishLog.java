@@ -29,6 +29,7 @@ final class PublishLog {
   private final SnapshotProto.PublishLog.Views views;
   private boolean isStored;
   private boolean hasCommittedSnapshot;
+  private long liveRecoveryCount;
   private List<SnapshotProto.PublishLog.Request> requests = List.of();
 
   /** A damaged file reads as empty, which suspends the refresh as a lost disk does. */
@@ -43,6 +44,7 @@ final class PublishLog {
           var stored = Messages.parseMessage(SnapshotProto.PublishLog.parser(), record);
           requests = stored.getRequestsList();
           hasCommittedSnapshot = stored.getHasCommittedSnapshot();
+          liveRecoveryCount = stored.getLiveRecoveryCount();
         }
         isStored = true;
       } catch (PeerQueryException e) {
@@ -76,6 +78,24 @@ final class PublishLog {
     if (!isStored) {
       saveRequests(requests);
     }
+  }
+
+  /**
+   * Records that this member runs live at {@code dataVersion}. It writes once for each recovery.
+   */
+  void recordLiveVersion(long dataVersion) throws IOException {
+    if (dataVersion / Manifests.RECOVERY_GAP > liveRecoveryCount) {
+      liveRecoveryCount = dataVersion / Manifests.RECOVERY_GAP;
+      saveRequests(requests);
+    }
+  }
+
+  /**
+   * Returns whether this disk last ran live, before a recovery that {@code version} shows. A
+   * recovery raises both the version and the data version.
+   */
+  boolean wasLiveBeforeRecovery(long version) {
+    return wasLive() && version / Manifests.RECOVERY_GAP > liveRecoveryCount;
   }
 
   /** Adds the views to the requests that an earlier release saved with the current peer.yaml. */
@@ -185,10 +205,13 @@ final class PublishLog {
         SnapshotProto.PublishLog.newBuilder()
             .addAllRequests(saved)
             .setHasCommittedSnapshot(hasCommittedSnapshot)
+            .setLiveRecoveryCount(liveRecoveryCount)
             .build()
             .toByteArray();
     DurableFiles.replaceFile(
-        file, RecordFile.encodeFile(saved.isEmpty() ? List.of() : List.of(record)));
+        file,
+        RecordFile.encodeFile(
+            saved.isEmpty() && liveRecoveryCount == 0 ? List.of() : List.of(record)));
     requests = saved;
     isStored = true;
   }

@@ -198,6 +198,16 @@ public final class Publisher implements AutoCloseable {
     }
   }
 
+  /**
+   * Closes the database of a member that switches to snapshots on a disk from before a recovery.
+   * Call it before the first subquery, with the version of the stored member directory.
+   */
+  public void closeDatabaseAfterRecovery(long directoryVersion) {
+    if (publishesSnapshots && log.wasLiveBeforeRecovery(directoryVersion)) {
+      live.close();
+    }
+  }
+
   /** Suspends the refresh while {@code check} is true, since a recovery can lose the removal. */
   public void setRemovalCheck(BooleanSupplier check) {
     hasLeft = check;
@@ -381,18 +391,25 @@ public final class Publisher implements AutoCloseable {
     return Duration.ZERO;
   }
 
-  /** Returns whether {@code peer recover} has returned to a time at which this member was live. */
+  /**
+   * Returns whether {@code peer recover} has returned to a time at which this member was live. If
+   * this disk has not run since the recovery, it may be a backup from that time too.
+   */
   private boolean isSwitchLost(@Nullable Manifest manifest) {
+    long dataVersion = registry.getLocalManifests().dataVersion();
     return publishesSnapshots
-        && log.hasCommittedSnapshot()
+        && (log.hasCommittedSnapshot() || log.wasLiveBeforeRecovery(dataVersion))
         && (manifest == null || (!manifest.hasSnapshot() && manifest.requestId() != 0))
-        && registry.getLocalManifests().dataVersion() >= Manifests.RECOVERY_GAP;
+        && dataVersion >= Manifests.RECOVERY_GAP;
   }
 
   private void recordMode(@Nullable Manifest manifest) {
     try {
       if (!isSwitchLost(manifest)) {
         log.recordCommittedSnapshot(manifest != null && manifest.hasSnapshot());
+      }
+      if (!publishesSnapshots && (manifest == null || !manifest.hasSnapshot())) {
+        log.recordLiveVersion(registry.getLocalManifests().dataVersion());
       }
     } catch (IOException e) {
       LOGGER.warn("Updating the record of publishes failed: {}", e.toString());

@@ -146,6 +146,7 @@ public final class Peer implements AutoCloseable {
                   mirrors,
                   evaluator,
                   state.getPublishLogFile()));
+      snapshotPublisher.closeDatabaseAfterRecovery(members.getVersion());
       registry.setSnapshotCheck(() -> getPhase() == PeerPhase.SNAPSHOT_MISSING);
       CircuitBreaker breaker = new CircuitBreaker(evaluator);
       Dispatcher dispatcher =

@@ -67,6 +67,24 @@ final class PublisherTest {
   }
 
   @Test
+  void formerLiveMemberClosesItsDatabaseIfItsDirectoryShowsARecovery() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory, "CREATE TABLE t (v TEXT)", "tables: all\npublish: snapshot");
+    new PublishLog(
+            directory.resolve("publish.state"), 1, WithdrawnTables.encodeViews(catalog.getConfig()))
+        .recordLiveMode();
+    try (LiveEvaluator live = createEvaluator(catalog);
+        Publisher publisher = createPublisher(catalog, live)) {
+      DatabaseEvaluator opened = live.openDatabase();
+      publisher.closeDatabaseAfterRecovery(7);
+      assertThat(live.openDatabase()).isSameAs(opened);
+      publisher.closeDatabaseAfterRecovery(7 + Manifests.RECOVERY_GAP);
+      assertThat(live.openDatabase()).isNotSameAs(opened);
+    }
+  }
+
+  @Test
   void liveMemberCommitsAManifestThatReplacesItsUncommittedSnapshot() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");

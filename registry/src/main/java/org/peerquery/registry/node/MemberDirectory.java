@@ -249,7 +249,7 @@ public final class MemberDirectory implements AddressBook {
     return index.directory;
   }
 
-  long getVersion() {
+  public long getVersion() {
     return index.directory.version();
   }
 
