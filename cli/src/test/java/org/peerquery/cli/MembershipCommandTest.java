@@ -50,6 +50,16 @@ class MembershipCommandTest {
   }
 
   @Test
+  void refusesToReplaceTheKeyOfTheOnlyVoter() throws Exception {
+    NetworkDirectory demo = DemoNetwork.createNetwork(directory.resolve("demo"));
+    assertThat(createState("create", "bonn", "bonn").exitStatus()).isZero();
+    try (Peer _ = startPeer("bonn", demo.getPeerConfigFile(DemoNetwork.ASKING_PEER))) {
+      assertThat(callPeer("bonn", "admin.token", "invite bonn --replace-key").err())
+          .contains("peer replace-voter bonn");
+    }
+  }
+
+  @Test
   void invitesJoinsReplacesExpelsAndRecovers() throws Exception {
     NetworkDirectory demo = DemoNetwork.createNetwork(directory.resolve("demo"));
     Path configFile = demo.getPeerConfigFile(DemoNetwork.ASKING_PEER);

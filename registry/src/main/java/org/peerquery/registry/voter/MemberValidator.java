@@ -69,7 +69,13 @@ final class MemberValidator {
     NameCheck.checkName("peer", invite.peer());
     if (invite.replacesKey()) {
       checkVoter(author, "replace a member's key");
-      getMember(state, invite.peer());
+      // The member stops for the join, which another voter must save.
+      if (isLastVoter(state, getMember(state, invite.peer()))) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_REQUEST,
+            "peer '%1$s' is the only voter, so no voter could save its new key; run 'peer replace-voter %1$s OTHER' for another running member, and send this request to that member"
+                .formatted(invite.peer()));
+      }
     } else {
       checkNameFree(state, invite.peer());
       if (state.isDeparted(invite.peer())) {
@@ -277,8 +283,12 @@ final class MemberValidator {
     }
   }
 
+  private static boolean isLastVoter(RegistryState state, Member member) {
+    return member.hasRole(Role.VOTER) && state.getDirectory().listVoters().size() == 1;
+  }
+
   static void checkNotLastVoter(RegistryState state, Member member) {
-    if (member.hasRole(Role.VOTER) && state.getDirectory().listVoters().size() == 1) {
+    if (isLastVoter(state, member)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
           "peer '"
