@@ -33,7 +33,10 @@ final class DraftSettings {
 
   private final Map<Section, Map<String, Line>> lines = new EnumMap<>(Section.class);
 
-  /** {@code value} is empty for a key that takes a list. The first line for a name stays. */
+  /**
+   * {@code value} is empty for a key that takes a list. The first setting for a name stays, and
+   * replaces a proposal.
+   */
   void addSetting(Section section, Object name, String value, String reason) {
     addLine(section, name.toString(), value, reason, false);
   }
@@ -75,7 +78,10 @@ final class DraftSettings {
         value.isEmpty() ? "- " + quoteText(name) : quoteText(name) + ": " + quoteText(value);
     lines
         .computeIfAbsent(section, _ -> new LinkedHashMap<>())
-        .putIfAbsent(name, new Line(yaml, reason, proposed));
+        .merge(
+            name,
+            new Line(yaml, reason, proposed),
+            (saved, added) -> saved.proposed() && !proposed ? added : saved);
   }
 
   /** Returns a YAML scalar on one line, so that a name cannot end a comment. */

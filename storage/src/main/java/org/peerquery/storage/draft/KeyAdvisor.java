@@ -203,7 +203,7 @@ final class KeyAdvisor {
     return !column.texts.isEmpty() && column.texts.stream().allMatch(pattern.asMatchPredicate());
   }
 
-  /** A shelfmark names the records of a table without a key, if each row has its own. */
+  /** A shelfmark can name the records of a table without a key, but a later row can repeat it. */
   private void draftUndeclaredKey(TableProfile table, ColumnProfile column) {
     if (!table.table.primaryKey().isEmpty()
         || !Names.isShelfmark(column.getName())
@@ -226,15 +226,22 @@ final class KeyAdvisor {
       return;
     }
     if (parent.equals(column)) {
-      settings.addSetting(
-          Section.RECORDS, table.getName(), column.getName(), "each row has its own value");
-      settings.addSetting(Section.PEER_SCOPED, column.column, "", "a shelfmark");
+      settings.addProposal(
+          Section.RECORDS,
+          table.getName(),
+          column.getName(),
+          "if no two records will ever share a value; list the column in peer_scoped too");
+      settings.addProposal(Section.PEER_SCOPED, column.column, "", "if it is listed in records");
     } else if (isRecordKey(parent)) {
       settings.addSetting(
           Section.REFERENCES,
           column.column,
           parent.column.toString(),
           "each value occurs there once");
+      if (parent.parent == null && parent.column.table().primaryKey().isEmpty()) {
+        // The reference makes it a natural key, also without the proposed `records` entry.
+        settings.addSetting(Section.PEER_SCOPED, parent.column, "", "a shelfmark");
+      }
       proposeRecord(table, column, parent.column.table().name());
     }
   }

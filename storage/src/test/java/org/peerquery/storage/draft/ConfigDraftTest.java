@@ -163,10 +163,21 @@ class ConfigDraftTest {
     assertThat(listColumns(catalog, Column::peerScoped))
         .containsExactly("box.code", "sheet.shelfmark");
     assertThat(listColumns(catalog, Column::local)).containsExactly("scan.id");
-    assertThat(listRecordColumns(catalog)).containsExactly("sheet.shelfmark");
-    assertThat(draft).contains("# writer: shelfmark");
+    assertThat(listRecordColumns(catalog)).isEmpty();
+    assertThat(draft).contains("# sheet: shelfmark", "# writer: shelfmark");
     assertThat(listColumns(catalog, column -> column.referencedTable() != null))
         .containsExactly("writer.shelfmark");
+  }
+
+  @Test
+  void onlyProposesAShelfmarkThatALaterRowCanRepeat() throws Exception {
+    writeDraft(
+        "CREATE TABLE letter (shelfmark TEXT); INSERT INTO letter VALUES ('Box 6'), ('Box 7')");
+    assertThat(listRecordColumns(openCatalog(directory, draft))).isEmpty();
+    Catalog accepted =
+        openCatalog(directory, draft.replace("# letter:", "letter:").replace("# - ", "- "));
+    assertThat(listRecordColumns(accepted)).containsExactly("letter.shelfmark");
+    assertThat(listColumns(accepted, Column::peerScoped)).containsExactly("letter.shelfmark");
   }
 
   @Test
