@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members whose record of personal tokens is restored from before a revocation. */
 class RestoredTokensTest {
@@ -97,6 +98,23 @@ class RestoredTokensTest {
     network.killPeer("gotha");
     restoreTokens("bonn", backup);
     waitUntil("bonn has read it", () -> network.readLog("bonn").contains("[revoked] stay revoked"));
+    network.waitUntilReady("bonn");
+    assertThat(listMembers("bonn", revoked).err()).contains("token");
+  }
+
+  @Test
+  @ExpectedToFail("a restore cannot be told from a restart while the only holder is down")
+  void soleVoterRevivesNoTokenWhileTheHolderOfItsRevocationIsDown() throws IOException {
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    String revoked = createToken("bonn", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("bonn"));
+    checkSuccess(network.callPeer("bonn", "peer token revoke revoked"));
+    network.killPeer("gotha");
+    restoreTokens("bonn", backup);
+    network.startPeer("jena");
     network.waitUntilReady("bonn");
     assertThat(listMembers("bonn", revoked).err()).contains("token");
   }
