@@ -43,13 +43,14 @@ final class GraphFollower implements AutoCloseable {
   private final ExecutorService compilerThread =
       Tasks.createPool("graph-compiler", 1, MAX_QUEUED_TASK_COUNT);
   private final Fetcher fetcher =
-      new Fetcher(() -> countChanges(getVersions()), voter -> fetchPages(voter, getState(), null));
+      new Fetcher(() -> countChanges(getVersions()), voter -> fetchFirstPage(voter, getState()));
   private final List<Consumer<MappingGraph>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicReference<RegistryState> state = new AtomicReference<>(RegistryState.EMPTY);
   private final AtomicBoolean following = new AtomicBoolean();
   private final Set<GraphRequest> requests = ConcurrentHashMap.newKeySet();
   private final Set<ViewRequest> viewRequests = ConcurrentHashMap.newKeySet();
   private volatile @Nullable NetworkView latestView;
+  private volatile @Nullable HedgedRequest firstPageRequest;
 
   /** Names a version that the voters have saved with another content than this process knows. */
   private volatile @Nullable String reusedVersion;
@@ -133,6 +134,10 @@ final class GraphFollower implements AutoCloseable {
   }
 
   CompletableFuture<Long> fetchVersions(String voter, Versions versions) {
+    HedgedRequest running = firstPageRequest;
+    if (running != null && versions.isNewerThan(getVersions())) {
+      running.offerVoter(voter);
+    }
     return fetcher.fetchVersion(voter, countChanges(versions));
   }
 
@@ -196,46 +201,62 @@ final class GraphFollower implements AutoCloseable {
     }
   }
 
-  /** Fetches the pages of the delta from {@code base} that follow those in {@code received}. */
-  private CompletableFuture<Long> fetchPages(
-      String voter, RegistryState base, @Nullable Delta received) {
-    byte[] request =
-        StateReads.encodeDeltaRequest(
-            base.getVersions(), received == null ? 0 : received.revisions().size());
+  /**
+   * Fetches the delta from {@code base}. The voter that delivers the first page supplies the rest,
+   * so one with a slow link delays no version that another has.
+   */
+  private CompletableFuture<Long> fetchFirstPage(String voter, RegistryState base) {
+    byte[] payload = StateReads.encodeDeltaRequest(base.getVersions(), 0);
+    // Two copies of the page may share this member's link.
+    HedgedRequest request =
+        new HedgedRequest(
+            voter,
+            2 * PAGE_TIMEOUT_MILLIS,
+            (source, deadline) -> transport.sendRequest(source, Protocol.DELTA, payload, deadline));
+    firstPageRequest = request;
+    return request
+        .sendRequest()
+        .whenComplete((_, _) -> firstPageRequest = null)
+        .thenComposeAsync(
+            reply -> applyPage(reply.voter(), base, null, reply.payload()), compilerThread);
+  }
+
+  private CompletableFuture<Long> fetchNextPage(String voter, RegistryState base, Delta received) {
+    byte[] request = StateReads.encodeDeltaRequest(base.getVersions(), received.revisions().size());
     return transport
         .sendRequest(voter, Protocol.DELTA, request, Deadline.afterMillis(PAGE_TIMEOUT_MILLIS))
-        .thenComposeAsync(
-            reply -> {
-              StateReads.DeltaPage page = StateReads.decodeDeltaPage(reply);
-              Delta delta = page.delta();
-              if (received != null) {
-                if (delta.oldestVersion() != received.oldestVersion()
-                    || delta.version() < received.version()) {
-                  return fetchPages(voter, base, null);
-                }
-                delta =
-                    delta.replaceRevisions(
-                        Stream.concat(received.revisions().stream(), delta.revisions().stream())
-                            .toList());
-              }
-              if (!page.isLast()) {
-                return fetchPages(voter, base, delta);
-              }
-              if (delta.oldestVersion() > getVersion()) {
-                // No version that this process knows can be requested any more, as after 'peer
-                // recover'.
-                reusedVersion = null;
-              }
-              checkVersion(base.getVersion(), page.baseHash());
-              if (delta.getVersions().isNewerThan(base.getVersions())) {
-                RegistryState next =
-                    (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta);
-                checkDataVersion(next, delta.manifests().dataVersion(), page.manifestHash());
-                offerState(next);
-              }
-              return CompletableFuture.completedFuture(delta.version());
-            },
-            compilerThread);
+        .thenComposeAsync(reply -> applyPage(voter, base, received, reply), compilerThread);
+  }
+
+  /** Appends the page in {@code reply} to those in {@code received}, and fetches the rest. */
+  private CompletableFuture<Long> applyPage(
+      String voter, RegistryState base, @Nullable Delta received, byte[] reply) {
+    StateReads.DeltaPage page = StateReads.decodeDeltaPage(reply);
+    Delta delta = page.delta();
+    if (received != null) {
+      if (delta.oldestVersion() != received.oldestVersion()
+          || delta.version() < received.version()) {
+        return fetchFirstPage(voter, base);
+      }
+      delta =
+          delta.replaceRevisions(
+              Stream.concat(received.revisions().stream(), delta.revisions().stream()).toList());
+    }
+    if (!page.isLast()) {
+      return fetchNextPage(voter, base, delta);
+    }
+    if (delta.oldestVersion() > getVersion()) {
+      // No version that this process knows can be requested any more, as after 'peer recover'.
+      reusedVersion = null;
+    }
+    checkVersion(base.getVersion(), page.baseHash());
+    if (delta.getVersions().isNewerThan(base.getVersions())) {
+      RegistryState next =
+          (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta);
+      checkDataVersion(next, delta.manifests().dataVersion(), page.manifestHash());
+      offerState(next);
+    }
+    return CompletableFuture.completedFuture(delta.version());
   }
 
   private void scheduleCompilation() {
