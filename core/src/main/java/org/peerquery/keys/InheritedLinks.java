@@ -21,18 +21,21 @@ import org.peerquery.model.Mapping;
  * gets other values is linked as well, and {@link KeyVariants} lets those join by value.
  */
 record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
-  /** {@code sourceLinks} are those of the previous mapping on the path. */
+  /** {@code pathLinks} are those of the previous mapping on the path. */
   static InheritedLinks of(
-      Mapping mapping, Layout sourceLayout, KeyLinks sourceLinks, Layout targetLayout) {
+      Mapping mapping, Layout sourceLayout, KeyLinks pathLinks, Layout targetLayout) {
+    // The union of all paths has only the links of peer_scoped keys.
+    KeyLinks sourceLinks =
+        mapping.networkScope()
+            ? KeyLinks.collectDeclaredLinks(sourceLayout).retainPeerScoped(sourceLayout)
+            : pathLinks;
     List<MappingKey> keys = new ArrayList<>();
     Map<Expression, MappingKey> copiedKeys = new LinkedHashMap<>();
     for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {
       boolean canInherit =
-          !mapping.networkScope()
-              && (key.getClause() == KeyClause.VALUE
-                  || (key.getClause() == KeyClause.PRIMARY_KEY
-                      && key.getUses().stream().map(KeyUse::getTargetColumn).distinct().count()
-                          == 1));
+          key.getClause() == KeyClause.VALUE
+              || (key.getClause() == KeyClause.PRIMARY_KEY
+                  && key.getUses().stream().map(KeyUse::getTargetColumn).distinct().count() == 1);
       Expression signature =
           canInherit
               ? collectSignatures(key.getUses(), sourceLinks).stream().findFirst().orElse(null)

@@ -70,7 +70,8 @@ public final class KeyCompiler {
   public static KeyLinks computeTargetLinks(
       Mapping mapping, Layout sourceLayout, KeyLinks sourceLinks, Layout targetLayout) {
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
-    return links.equals(KeyLinks.NONE) || sourceLinks.equals(KeyLinks.NONE)
+    return links.equals(KeyLinks.NONE)
+            || (sourceLinks.equals(KeyLinks.NONE) && !mapping.networkScope())
         ? links
         : InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout).targetLinks();
   }

@@ -49,7 +49,9 @@ final class CompiledMapping {
     this.mapping = mapping;
     this.source = source;
     this.target = target;
-    targetLinks = KeyLinks.of(mapping, target.getPublishedLayout());
+    targetLinks =
+        KeyCompiler.computeTargetLinks(
+            mapping, source.getPublishedLayout(), KeyLinks.NONE, target.getPublishedLayout());
     hasStoredOnlyRules = mapping.rules().stream().anyMatch(rule -> rule.select().storedOnly());
     boolean sharedKeys = false;
     for (Rule rule : mapping.rules()) {
