@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,13 +37,17 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** Each subquery reads one committed state, whatever the member's application does meanwhile. */
 class ServerSnapshotTest extends ServerEngineFixture {
+  private static final int LOOKUP_COUNT = 3000;
+
   private static final String TABLES =
       """
       CREATE TABLE person (id INTEGER PRIMARY KEY, name VARCHAR(30)) %1$s;
@@ -228,6 +234,64 @@ class ServerSnapshotTest extends ServerEngineFixture {
         "letter",
         "stored_view",
         "own_view");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"integer_keys, INTEGER", "text_keys, VARCHAR(9)"})
+  void validatesManyLookupsWithFewOpenTables(String database, String keyType) throws Exception {
+    assumeFalse(isPostgres());
+    String sql =
+        "CREATE TABLE letter (id %s PRIMARY KEY, title TEXT) ENGINE = MyISAM; INSERT INTO letter VALUES "
+                .formatted(keyType)
+            + IntStream.range(0, LOOKUP_COUNT)
+                .mapToObj(key -> "(" + key + ", 'draft')")
+                .collect(Collectors.joining(", "));
+    Catalog catalog = createCatalog(database, sql, "tables: all");
+    try (Connection application = server.openConnection(database)) {
+      long initialCount = readOpenedTableCount(application);
+      assertThat(areLookupsValid(catalog, database, "SELECT 1")).isTrue();
+      assertThat(readOpenedTableCount(application) - initialCount).isLessThan(LOOKUP_COUNT / 2);
+    }
+    for (String change :
+        List.of(
+            "UPDATE letter SET title = 'edited' WHERE id = '2999'",
+            "DELETE FROM letter WHERE id = '1500'",
+            "INSERT INTO letter VALUES ('1500', 'draft')")) {
+      assertThat(areLookupsValid(catalog, database, change)).as(change).isFalse();
+    }
+    String change = "UPDATE letter SET title = 'edited' WHERE id = '7'";
+    assertThat(areLookupsValid(catalog, database, change)).isFalse();
+    assertThat(areLookupsValid(catalog, database, "INSERT INTO letter VALUES ('-1', 'new')"))
+        .isTrue();
+  }
+
+  private static long readOpenedTableCount(Connection connection) throws SQLException {
+    return Long.parseLong(
+        Jdbc.queryRows(connection, "SHOW GLOBAL STATUS LIKE 'Opened_tables'").getFirst()[1]);
+  }
+
+  /** Looks up each key of the only table, runs {@code sql}, and looks up the key 7 again. */
+  private boolean areLookupsValid(Catalog catalog, String database, String sql) throws Exception {
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      List<PublishedTable> tables =
+          catalog.resolveSchema(session, session.beginSnapshot(() -> false)).tables();
+      session.prepareTables(tables);
+      for (long key = 0; key < LOOKUP_COUNT; key++) {
+        lookUpKey(session, tables.getFirst(), key);
+      }
+      server.executeSql(database, sql);
+      lookUpKey(session, tables.getFirst(), 7);
+      return session.validateSnapshot();
+    }
+  }
+
+  private static void lookUpKey(Session session, PublishedTable table, long key)
+      throws SQLException {
+    Object value = table.columns().getFirst().isNumeric() ? key : Long.toString(key);
+    Probe probe = new Probe(Probe.Kind.KEYS, 0, List.of(value));
+    try (Cursor cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe)) {
+      var _ = cursor.advanceRow();
+    }
   }
 
   @Test

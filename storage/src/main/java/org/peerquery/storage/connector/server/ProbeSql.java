@@ -10,15 +10,15 @@ import org.peerquery.storage.catalog.StoredColumn.TextOrder;
 import org.peerquery.storage.connector.Probe;
 
 /** The clauses after {@code FROM} that a server gets for a probe, and their parameters. */
-record ProbeSql(String clauses, List<@Nullable Object> parameters) {
+record ProbeSql(Probe probe, String clauses, List<@Nullable Object> parameters) {
   static ProbeSql formatProbe(Dialect dialect, PublishedTable table, Probe probe) {
     if (probe.kind() == Probe.Kind.SCAN || probe.kind() == Probe.Kind.KEYS) {
-      return new ProbeSql(dialect.formatClauses(table, probe), probe.parameters());
+      return new ProbeSql(probe, dialect.formatClauses(table, probe), probe.parameters());
     }
     StoredColumn column = table.columns().get(probe.column()).stored();
     if (probe.kind() == Probe.Kind.DISTINCT) {
       String groupKeys = dialect.formatGroupKeys(column);
-      return new ProbeSql(groupKeys == null ? "" : " GROUP BY " + groupKeys, List.of());
+      return new ProbeSql(probe, groupKeys == null ? "" : " GROUP BY " + groupKeys, List.of());
     }
     TextOrder order =
         column.textOrder() != null
@@ -39,11 +39,11 @@ record ProbeSql(String clauses, List<@Nullable Object> parameters) {
           });
     }
     return new ProbeSql(
-        conditions + (probe.isOrdered() ? formatOrder(order, probe) : ""), parameters);
+        probe, conditions + (probe.isOrdered() ? formatOrder(order, probe) : ""), parameters);
   }
 
   ProbeSql limitRows(int offset, int rowCount) {
-    return new ProbeSql(clauses + " LIMIT " + rowCount + " OFFSET " + offset, parameters);
+    return new ProbeSql(probe, clauses + " LIMIT " + rowCount + " OFFSET " + offset, parameters);
   }
 
   private static String formatRange(

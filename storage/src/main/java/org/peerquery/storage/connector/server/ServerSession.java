@@ -269,7 +269,7 @@ public final class ServerSession implements Session {
     isReadingRows &= !needsChecksums;
     prepareTables(tables);
     if (needsChecksums && readSet != null) {
-      readSet.readInitialChecksums(tables, dialect, this::prepareStatement);
+      readSet.readInitialChecksums(tables, this::prepareStatement);
     }
   }
 
@@ -287,7 +287,8 @@ public final class ServerSession implements Session {
       restartTransaction();
       lockTables(
           tables,
-          () -> readSet = dialect.lockTables(getConnection(), tables) ? null : new ReadSet());
+          () ->
+              readSet = dialect.lockTables(getConnection(), tables) ? null : new ReadSet(dialect));
       isReadingRows = true;
     }
     if (dialect.locksBeforeSnapshot()) {
@@ -309,7 +310,8 @@ public final class ServerSession implements Session {
     }
     if (expectedVersion != null) {
       // InnoDB takes its snapshot at the first read of a row, after which the id is final.
-      openStatement(table, new BitSet(), new ProbeSql("", List.of()).limitRows(0, 1)).close();
+      openStatement(table, new BitSet(), new ProbeSql(Probe.SCAN, "", List.of()).limitRows(0, 1))
+          .close();
       confirmVersion();
       expectedVersion = null;
     }
@@ -339,9 +341,8 @@ public final class ServerSession implements Session {
     if (hasChangedDefinition()) {
       return false;
     }
-    // The tables that have transactions must be read at the same moment as the others.
     getConnection().rollback();
-    return reads.verifyReads(this::prepareStatement);
+    return reads.verifyReads(getConnection(), this::prepareStatement);
   }
 
   /** A commit since the schema was hashed can have changed a key, or made a table volatile. */
@@ -431,7 +432,7 @@ public final class ServerSession implements Session {
     if (readSet != null && !(readSet.hasInitialChecksums() && dialect.hasSnapshots(table))) {
       String rowHash = ReadSet.formatRowHash(table, columns);
       select += ", " + rowHash;
-      read = readSet.addRead(rowHash, source, parameters);
+      read = readSet.addRead(table, columns, rowHash, sql);
     }
     // On failure the statement holds no result, and is only garbage.
     lastCursor =
