@@ -247,6 +247,17 @@ class SqliteKeysTest {
   }
 
   @Test
+  @ExpectedToFail("text is read in NFC, and no key check compares keys in that form")
+  void primaryKeyInTwoNormalFormsStaysUnique() throws Exception {
+    String sql =
+        "CREATE TABLE letter (code TEXT PRIMARY KEY); INSERT INTO letter VALUES ('M\u00fcller'), ('Mu\u0308ller')";
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    if (!catalog.getLayout().tables().getFirst().primaryKey().isEmpty()) {
+      assertThat(scanRows(catalog, 0)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void respelledPrimaryKeyStaysUnique() throws Exception {
     String sql =
         """
