@@ -363,14 +363,11 @@ public final class ColumnPublisher {
       Settings.KeyPart part = parts.get(index);
       SchemaReader.Collation partCollation = reader.findCollation(part.child(), part.parent());
       keys.add(formatKeyAlias(part.parent(), index));
+      String keySql = "peerquery_key" + index;
       conditions.add(
-          "peerquery_key%d %s %s"
-              .formatted(
-                  index,
-                  partCollation != null ? partCollation.operatorSql() : "=",
-                  partCollation != null
-                      ? partCollation.operandSql()
-                      : reader.quoteIdentifier(part.child().column().name())));
+          partCollation != null
+              ? keySql + " " + partCollation.operatorSql() + " " + partCollation.operandSql()
+              : reader.formatEquality(part.child(), part.parent(), keySql));
     }
     // The derived table hides the parent's column names, so the child's need no qualifier.
     String readSql =

@@ -85,6 +85,15 @@ public interface SchemaReader {
   @Nullable Collation findCollation(TableColumn child, TableColumn parent) throws SQLException;
 
   /**
+   * Returns the condition that the unqualified {@code child} equals {@code parentSql}, which is the
+   * value of {@code parent}, where {@link #findCollation} has none for them.
+   */
+  default String formatEquality(TableColumn child, TableColumn parent, String parentSql)
+      throws SQLException {
+    return parentSql + " = " + quoteIdentifier(child.column().name());
+  }
+
+  /**
    * Returns whether {@code child}, also in its primary key, equates all text that {@code parent}
    * does.
    */

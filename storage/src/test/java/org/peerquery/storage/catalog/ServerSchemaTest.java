@@ -185,6 +185,31 @@ class ServerSchemaTest {
 
     @ParameterizedTest
     @CsvSource({
+      "utf8mb4_unicode_ci, utf8mb4_general_ci",
+      "latin2_general_ci, latin1_swedish_ci",
+      "latin1_swedish_ci, utf8mb4_general_ci"
+    })
+    void referenceWithAnotherCollationJoinsARespelledParent(
+        String childCollation, String parentCollation) throws Exception {
+      String sql =
+          """
+          CREATE TABLE depot (code VARCHAR(9) PRIMARY KEY) COLLATE %2$s;
+          CREATE TABLE parent (name VARCHAR(9), code VARCHAR(9) PRIMARY KEY REFERENCES depot (code)) COLLATE %2$s;
+          CREATE TABLE child (name VARCHAR(9), code VARCHAR(9)) COLLATE %1$s;
+          INSERT INTO depot VALUES ('Bär'), ('?'); INSERT INTO parent VALUES ('p', 'bär'), ('q', '?');
+          INSERT INTO child VALUES ('a', 'bär'), ('b', '%3$s'), ('c', NULL)
+          """
+              .formatted(
+                  childCollation, parentCollation, childCollation.startsWith("latin1") ? "x" : "Ł");
+      assertJoinedRows(
+          openCatalog(
+              directory,
+              createDatabase(sql) + "tables: all\nreferences: {child.code: parent.code}"),
+          "[a, p, Bär]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
       "cp1250, 3fe4, ?ä, 81",
       "greek, e1, α, ff",
       "ascii, 3f, ?, e4",

@@ -171,6 +171,13 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   SchemaReader.@Nullable Collation findCollation(
       Connection connection, TableColumn child, TableColumn parent) throws SQLException;
 
+  /** Returns the {@link SchemaReader#formatEquality}, or null if {@code =} compares the columns. */
+  default @Nullable String formatConvertedEquality(
+      Connection connection, TableColumn child, TableColumn parent, String parentSql)
+      throws SQLException {
+    return null;
+  }
+
   /** See {@link SchemaReader#findIndexHint}. */
   default String findIndexHint(Connection connection, TableColumn column) throws SQLException {
     return "";

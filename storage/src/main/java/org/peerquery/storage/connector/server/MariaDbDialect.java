@@ -34,6 +34,8 @@ import org.peerquery.storage.connector.ValueLimit;
 
 /** MariaDB and MySQL. */
 final class MariaDbDialect implements Dialect {
+  private static final int ILLEGAL_COLLATION_MIX = 1267;
+
   private static final int LOCK_TIMEOUT_SECONDS = 2;
   private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
   private static final int TABLE_ACCESS_DENIED_ERROR = 1142;
@@ -528,6 +530,50 @@ final class MariaDbDialect implements Dialect {
         true,
         "=",
         findsAllSpellings ? Integer.MAX_VALUE : childLength);
+  }
+
+  /**
+   * Where the server has no common collation, identical text is equal. The first comparison uses
+   * the parent's index, and the second excludes a character that the conversion has replaced.
+   */
+  @Override
+  public @Nullable String formatConvertedEquality(
+      Connection connection, TableColumn child, TableColumn parent, String parentSql)
+      throws SQLException {
+    if (hasCommonCollation(connection, child, parent)) {
+      return null;
+    }
+    String[] parentKind =
+        readCollation(connection, parent.table().fromSql(), parent.column().name());
+    String childSql = quoteIdentifier(child.column().name());
+    return "%s = CONVERT(%s USING %s) COLLATE %s AND %s = %s"
+        .formatted(
+            parentSql,
+            childSql,
+            parentKind[0],
+            parentKind[1],
+            formatExactText("CONVERT(" + parentSql + " USING utf8mb4)"),
+            formatExactText("CONVERT(" + childSql + " USING utf8mb4)"));
+  }
+
+  private boolean hasCommonCollation(Connection connection, TableColumn child, TableColumn parent)
+      throws SQLException {
+    String sql =
+        "SELECT 1 FROM (SELECT %s AS child_key FROM %s LIMIT 0) AS children, (SELECT %s AS parent_key FROM %s LIMIT 0) AS parents WHERE parent_key = child_key"
+            .formatted(
+                quoteIdentifier(child.column().name()),
+                child.table().fromSql(),
+                quoteIdentifier(parent.column().name()),
+                parent.table().fromSql());
+    try {
+      Jdbc.executeSql(connection, sql);
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != ILLEGAL_COLLATION_MIX) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**

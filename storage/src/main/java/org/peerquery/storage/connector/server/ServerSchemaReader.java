@@ -135,6 +135,14 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public String formatEquality(TableColumn child, TableColumn parent, String parentSql)
+      throws SQLException {
+    return Objects.requireNonNullElse(
+        dialect.formatConvertedEquality(connection, child, parent, parentSql),
+        SchemaReader.super.formatEquality(child, parent, parentSql));
+  }
+
+  @Override
   public String findIndexHint(TableColumn column) throws SQLException {
     return dialect.findIndexHint(connection, column);
   }
