@@ -318,6 +318,41 @@ class ServerSnapshotTest extends ServerEngineFixture {
   }
 
   @Test
+  void serverDefaultThatDisconnectsAfterATransactionIsOverridden() throws Exception {
+    assumeFalse(isPostgres());
+    String settings =
+        server.createDatabase(
+            "released", "CREATE TABLE letter (id INTEGER); INSERT INTO letter VALUES (1)");
+    server.executeSql("released", "SET GLOBAL completion_type = 2");
+    try {
+      Catalog catalog = SqliteFixture.openCatalog(directory, settings + "tables: all");
+      assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[1]");
+    } finally {
+      server.executeSql("released", "SET GLOBAL completion_type = 0");
+    }
+  }
+
+  @Test
+  void urlOptionForServerPreparedStatementsFailsNoSearch() throws Exception {
+    assumeFalse(isPostgres());
+    String settings =
+        server
+            .createDatabase(
+                "prepared",
+                "CREATE TABLE letter (title VARCHAR(9) CHARACTER SET latin1, KEY (title))")
+            .replaceFirst("(jdbc:[^?\\s]*)(\\?)?", "$1?useServerPrepStmts=true&");
+    Catalog catalog = SqliteFixture.openCatalog(directory, settings + "tables: all");
+    Task task =
+        createTask(
+            catalog.getLayout(),
+            Subqueries.selectValue(0, "書"),
+            createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).isEmpty();
+    }
+  }
+
+  @Test
   void settingsHoldBehindAPoolerAndDoNotLeak() throws Exception {
     assumeTrue(isPostgres());
     server.createDatabase("pooled", "ALTER DATABASE pooled SET extra_float_digits = 0");

@@ -129,8 +129,13 @@ final class MariaDbDialect implements Dialect {
     }
   }
 
+  /**
+   * MySQL refuses a parameter of a server-side prepared statement that its column's character set
+   * cannot hold. An option in the URL would override a property.
+   */
   private static String formatDriverUrl(String url) {
-    return url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:");
+    return url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:")
+        .replaceAll("(?i)([?&]useServerPrepStmts)(=[^&]*)?", "$1=false");
   }
 
   @Override
@@ -150,7 +155,10 @@ final class MariaDbDialect implements Dialect {
     return new Driver().connect(formatDriverUrl(url), properties);
   }
 
-  /** A server's default {@code sql_select_limit} would cut results short without an error. */
+  /**
+   * A server's default {@code sql_select_limit} would cut results short without an error, and its
+   * {@code completion_type} can close the connection after each transaction.
+   */
   @Override
   public Backend configureSession(Connection connection, ConnectionFactory factory)
       throws SQLException {
@@ -163,7 +171,7 @@ final class MariaDbDialect implements Dialect {
         connection, "SET sql_mode = " + (sqlMode.isEmpty() ? "0" : "'" + sqlMode + "'"));
     Jdbc.executeSql(
         connection,
-        "SET sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
+        "SET completion_type = 0, sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
