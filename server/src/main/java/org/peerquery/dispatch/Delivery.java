@@ -31,9 +31,10 @@ final class Delivery {
       Relay localRelay,
       FlushScheduler scheduler,
       Function<String, CallChannel> channelSupplier,
-      Set<String> silentRelays) {}
+      Set<String> silentRelays,
+      RelayLatencies latencies) {}
 
-  /** While too many relays are silent for a hedge, they are counted again at this interval. */
+  /** A hedge that would add to an overload is considered again at this interval. */
   private static final long HEDGE_RETRY_MILLIS = 100;
 
   private final Context context;
@@ -93,17 +94,23 @@ final class Delivery {
 
   /**
    * Failure detection can take longer than the round, and a relay's peers must not time out with
-   * it. If many relays are silent, the network is slow, and a second route would add to its load.
+   * it. If many relays are silent or late, the network is slow, and a second route would add to its
+   * load.
    */
   private void hedgeCalls() {
     List<RelayCall> silentCalls =
         relayCalls.stream().filter(call -> !call.hasFailedOver && !call.hasReply).toList();
     if (silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
       for (RelayCall call : silentCalls) {
-        context.silentRelays.add(routes.getRelays().get(call.relay));
-        call.failOver();
+        String relay = routes.getRelays().get(call.relay);
+        if (!context.latencies.isCongested(relay, System.nanoTime())) {
+          context.silentRelays.add(relay);
+          call.failOver();
+        }
       }
-    } else if (!header.deadline().isExpired()) {
+    }
+    if (silentCalls.stream().anyMatch(call -> !call.hasFailedOver)
+        && !header.deadline().isExpired()) {
       scheduleHedge(HEDGE_RETRY_MILLIS);
     }
   }

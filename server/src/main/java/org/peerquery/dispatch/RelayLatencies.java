@@ -17,7 +17,14 @@ final class RelayLatencies {
   /** Outlasts a pause of the relay's collector, and a burst. */
   static final long MIN_SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** If most relays take longer for a round trip, their links or machines are congested. */
+  static final long CONGESTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A relay whose latest round trip ended earlier may have failed. */
+  static final long MAX_REPLY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final Map<String, Long> roundTrips = new HashMap<>();
+  private final Map<String, Long> lastReplyNanos = new HashMap<>();
 
   /** The time of the first of each relay's consecutive slow round trips. */
   private final Map<String, Long> slowSinceNanos = new HashMap<>();
@@ -26,6 +33,7 @@ final class RelayLatencies {
 
   void recordRoundTrip(String relay, long roundTripNanos, long nowNanos) {
     roundTrips.put(relay, roundTripNanos);
+    lastReplyNanos.put(relay, nowNanos);
     if (roundTripNanos <= TOLERANCE_NANOS
         || roundTripNanos <= TOLERANCE_NANOS + 2 * computeMedianNanos()) {
       slowSinceNanos.remove(relay);
@@ -37,6 +45,15 @@ final class RelayLatencies {
 
   boolean isSlow(String relay) {
     return slowRelays.contains(relay);
+  }
+
+  /** Returns whether {@code relay} still replies, and another would be about as late. */
+  boolean isCongested(String relay, long nowNanos) {
+    Long replyNanos = lastReplyNanos.get(relay);
+    return replyNanos != null
+        && nowNanos - replyNanos < MAX_REPLY_AGE_NANOS
+        && roundTrips.size() > 1
+        && computeMedianNanos() > CONGESTED_NANOS;
   }
 
   /** Returns the lower median, which at most half of the relays exceed. */

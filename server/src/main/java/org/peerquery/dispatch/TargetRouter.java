@@ -50,7 +50,8 @@ final class TargetRouter {
             new FlushScheduler(
                 transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
             relay -> channels.computeIfAbsent(relay, RelayChannel::new),
-            silentRelays);
+            silentRelays,
+            latencies);
     this.distances = new RelayDistances(transport::measureRoundTripNanos);
     this.detours = new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
   }

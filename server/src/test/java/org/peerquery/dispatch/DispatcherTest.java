@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -41,6 +42,7 @@ import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
 import org.peerquery.transport.TransportCounters;
+import org.peerquery.wire.Messages;
 
 @Timeout(60)
 class DispatcherTest {
@@ -326,6 +328,29 @@ class DispatcherTest {
   }
 
   @Test
+  void congestedRelaysGetNoSecondCopyOfASubquery() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      AtomicInteger targetCount = new AtomicInteger();
+      delayRelayCalls(network, 1, 1_200, targetCount);
+      delayRelayCalls(network, 2, 1_700, targetCount);
+      // The first queries of a batch are hedged, since no relay has replied yet.
+      waitUntil(
+          "a batch of queries sends under 25% of its subqueries twice",
+          () -> {
+            targetCount.set(0);
+            List<CompletableFuture<List<SubqueryResult>>> queries = new ArrayList<>();
+            for (int index = 0; index < 200; index++) {
+              queries.add(network.dispatchCommands(peer -> "echo", 1, createDeadline()));
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+            }
+            int subqueryCount = queries.stream().mapToInt(query -> query.join().size()).sum();
+            assertThat(targetCount).hasPositiveValue();
+            return targetCount.get() < 1.25 * subqueryCount;
+          });
+    }
+  }
+
+  @Test
   void peerWithoutASummaryIsSeldomAskedForOne() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
       for (int query = 0; query < 100; query++) {
@@ -566,6 +591,37 @@ class DispatcherTest {
               }
             });
     return resumption;
+  }
+
+  /** Restarts the relay at {@code index} so that it reads each call {@code delayMillis} late. */
+  private static void delayRelayCalls(
+      TestNetwork network, int index, long delayMillis, AtomicInteger targetCount) {
+    network.replaceRelaying(
+        index,
+        (transport, stream) ->
+            new MessageStream.Listener() {
+              private final RelaySession session =
+                  new RelaySession(stream, transport.getEventLoop(), new Relay(transport));
+
+              @Override
+              public void handleData(byte[] payload) {
+                Messages.parseMessage(DispatchProto.CallBatch.parser(), payload)
+                    .getCallsList()
+                    .stream()
+                    .filter(call -> call.getAsker().toStringUtf8().equals(TestNetwork.ASKER))
+                    .forEach(call -> targetCount.addAndGet(call.getTargetsCount()));
+                var _ =
+                    transport
+                        .getEventLoop()
+                        .schedule(
+                            () -> session.handleData(payload), delayMillis, TimeUnit.MILLISECONDS);
+              }
+
+              @Override
+              public void handleClose(MessageStream.CloseReason reason) {
+                session.handleClose(reason);
+              }
+            });
   }
 
   private static Deadline createDeadline() {

@@ -31,4 +31,16 @@ class RelayLatenciesTest {
     }
     assertThat(List.of("ulm", "jena", "bonn")).noneMatch(latencies::isSlow);
   }
+
+  @Test
+  void relayIsCongestedOnlyWhileItRepliesAndMostAreLate() {
+    long lateNanos = RelayLatencies.CONGESTED_NANOS + 1;
+    latencies.recordRoundTrip("bonn", lateNanos, 0);
+    assertThat(latencies.isCongested("bonn", 0)).isFalse();
+    latencies.recordRoundTrip("jena", 0, 0);
+    assertThat(latencies.isCongested("bonn", 0)).isFalse();
+    latencies.recordRoundTrip("jena", lateNanos, 0);
+    assertThat(latencies.isCongested("bonn", 0)).isTrue();
+    assertThat(latencies.isCongested("bonn", RelayLatencies.MAX_REPLY_AGE_NANOS)).isFalse();
+  }
 }
