@@ -6,4 +6,5 @@
 - **Fix:** A coordinator hedges about 2,000 such reads in 30 s. An outage needs few, since an owner that has lost to a hedge is avoided for that time.
 - **Test:** `SnapshotReadsTest.overloadDoesNotHedgeEveryRead` counted 4,000 hedges without the limit.
 - **Script:** `snapshots/silent_owners_unreached_despite_mirror.py` still exits with 0.
+- **Rerun:** `8dbb5341`, which has this fix among others, refused 0.01% in each of three runs, and 0.2.0 at most 0.22%. The fix was not measured alone.
 - **Cost:** If a site falls silent during an overload, its members can be listed as `timeout` although their mirrors run.

@@ -4,28 +4,27 @@ Models that attacked the fixes since 0.2.0 listed these. They come from reading 
 
 | Area | Lead |
 | --- | --- |
-| Registry | A founder whose backup lists no other member needs a voter whose join it signed, to notice the restore. |
-| | A voter that is stopped as reverted logs no reason. |
-| | A clone with a changed address could be refused if `location` held the address. Every change of address would then need an operator's step. |
-| | A crash of `peer recover` between rewriting the log and deleting `publish.state` leaves the refresh on. |
-| Snapshots | Damage that a file of 0.2.0 already had in its Bloom filters or word index can hide rows until the next publish. |
-| | A delayed commit of the first of three failed first publishes can name a deleted file. |
-| | A view that is deleted during the upgrade stays if `accepted-layout.json` is lost too, or a stored table takes its name. |
+| Registry | A fetch of the graph still waits if two voters are slow, or if a link slows down after the first page. A fetch of the member directory has no hedge. |
+| | Seen once each: a change took 5.8 s to fail with two of four voters down; a coordinator took 1.3 s to load a version while a voter restarted, and refused five queries. |
+| | Seen: with three of five voters and too few witnesses, a change's error names a dead voter, not the witnesses. |
+| | Witnesses with full disks answer reads, so they are never replaced. |
+| | Seen once: a member that is down while every voter's key is replaced never returns. |
+| | Seen: a member that has just joined again answers 404 for a moment. |
+| | History compaction has hardly run under faults. |
+| Snapshots | A view that is deleted during the upgrade stays if `accepted-layout.json` is lost too, while the database is down or has a table of its name, or if the peer ends before it has withdrawn it. |
 | | `ChecksumVfs` has run only on x86-64 Linux. |
-| | Seen: a MariaDB row that is too wide gives only "Error while streaming resultSet data". |
-| Mappings | Seen: `MAKE_KEY('l', TRIM(code))` in every use groups by value, and crosses two letters with one shelfmark. The manual keeps links only through reversible functions. |
-| | Without `SET KEYS`, a key from two joined tables groups by value, and only the sample checks it. So it does under `SET KEYS BY ROW` if no rule is its parent rule. |
-| | Joins through `TRIM` or `UPPER` have not run beside 0.2.0, nor as a self-join. |
-| | Seen once in nine runs under load, cause unknown: the script for a drafted table that is withheld failed. |
-| Views | Dropping the first of two equally named columns of an SQLite `SELECT *` view gives the accepted name to the second. |
-| | Renaming a `SELECT *` view in `peer.yaml` accepts all its columns. |
-| | A statement that meets a repeated local time in a MySQL view scans its table, so it may be `partial` at a few million rows. |
-| | A `UNION` view over MyISAM on MySQL may be refused when its repeated read picks other spellings. |
-| Foreign keys | A hierarchy or a column with two parents misses spellings if a referenced column starts no index, the collations differ, or a view replaces a parent. In PostgreSQL it also does if the case-insensitive column is not first in its key. |
-| | Siblings of an unpublished parent miss spellings if that parent is shared but not listed in `peer.yaml`, or if they have a second foreign key. |
-| | A PostgreSQL foreign key on a composite type, a user-defined range or an array of a domain, or from `time` to `interval`, compares as text. |
-| Load | Seen on a saturated machine, also with 0.2.0: a join of 50,000 rows with six `OR` alternatives reached its timeout of 60 s. |
-| | Whether a long query takes a detour that is found while it waits for a silent member. |
+| | Seen: a MariaDB row of 117 MB gave `timeout`, not an error that names the row. |
+| | Seen once: `cluster start` reported a missing snapshot during a switch from live. |
+| Mappings | Seen once in nine runs under load, and not in 27 later ones: the script for a drafted table that is withheld failed. |
+| | `SET KEYS BY ROW` where both rules write joined rows and have a column in common. |
+| Views | A view that is renamed and loses most of its columns in one edit counts as new. |
+| | `ORDER BY 2` or `GROUP BY 2` over a `*` whose columns move; a view whose source table is renamed while one of its columns is withheld. |
+| Foreign keys | Joining a declared foreign key inside the member's database, which could link several spellings of one parent value. |
+| Load | Seen, also with 0.2.0: two joins with `OR`, of 10,000 and 50,000 rows, reached timeouts of 20 and 60 s. |
+| | Send queues are outside the memory budget, so many slow receivers could exhaust a relay's heap. One try did not show it. |
+| | Seen once: a member was unreachable for 11 s after one gateway had left and joined again, while its other gateway was paused. |
 | Tools | `peer import` takes a row such as `1; Goethe; 1793` in a file with commas for a short row. |
 | | The cluster commands do not trust the own certificate of a peer on another host. |
+| | Unpacking a release over an earlier one would leave the old jar files on the class path. |
+| | A peer tries only the first address of a host name. |
 | | Seen: concurrent commands can log a harmless `Failed to delete old native lib` of sqlite-jdbc. |
