@@ -25,6 +25,5 @@ Models that attacked the fixes since 0.2.0 listed these. They come from reading 
 | | Seen once: a member was unreachable for 11 s after one gateway had left and joined again, while its other gateway was paused. |
 | Tools | `peer import` takes a row such as `1; Goethe; 1793` in a file with commas for a short row. |
 | | The cluster commands do not trust the own certificate of a peer on another host. |
-| | Unpacking a release over an earlier one would leave the old jar files on the class path. |
 | | A peer tries only the first address of a host name. |
 | | Seen: concurrent commands can log a harmless `Failed to delete old native lib` of sqlite-jdbc. |
