@@ -145,7 +145,6 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("the sources of a view on a server are not recorded")
   void newColumnOfASubqueryTakesNoUnqualifiedName() throws Exception {
     checkNewColumnIsHidden(
         "unqualified",
@@ -154,7 +153,6 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("the sources of a view on a server are not recorded")
   void newColumnOfAUnionTakesNoAcceptedPosition() throws Exception {
     checkNewColumnIsHidden(
         "positional",

@@ -24,8 +24,8 @@ public record AcceptedLayout(Map<String, Entry> tables) {
    * @param columns empty if the table has never been published
    * @param viewSql the last definition of a view in {@code peer.yaml}, also once a stored table has
    *     its name, or else empty
-   * @param sourceColumns for an SQLite view, the columns of the tables that it may read, under
-   *     which its names have their accepted meaning. It keeps the dropped columns.
+   * @param sourceColumns for a view, the columns of the tables that it may read, under which its
+   *     names have their accepted meaning. It keeps the dropped columns.
    */
   public record Entry(
       List<String> columns, String viewSql, Map<String, List<String>> sourceColumns) {

@@ -64,12 +64,18 @@ public final class Jdbc {
       setParameters(statement, parameters);
       try (ResultSet results = statement.executeQuery()) {
         while (results.next()) {
-          String text = String.valueOf(results.getString(1));
-          for (int index = 0; index < text.length(); index++) {
-            hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
-          }
+          hash = hashText(hash, String.valueOf(results.getString(1)));
         }
       }
+    }
+    return hash;
+  }
+
+  /** Continues the 64-bit FNV-1a hash {@code initialHash} with {@code text}. */
+  public static long hashText(long initialHash, String text) {
+    long hash = initialHash;
+    for (int index = 0; index < text.length(); index++) {
+      hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
     }
     return hash;
   }

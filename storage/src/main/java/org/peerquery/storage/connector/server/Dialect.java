@@ -145,6 +145,26 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   String getTablesSql();
 
   /**
+   * Returns a query for the schema, the table, whether its name needs no schema, and the name of
+   * each readable column of the tables named in the list {@code namesSql}, in a fixed order.
+   */
+  String getSourceColumnsSql(String namesSql);
+
+  /** Returns whether {@link #explainQuery} needs more than SELECT on a stored view. */
+  default boolean restrictsPlansOfStoredViews() {
+    return false;
+  }
+
+  /** Returns a NULL that is unlikely to have the type of a stored column. */
+  String getPlaceholderSql();
+
+  /**
+   * Returns lines that show the column to which each name in {@code sql} is bound, or null if the
+   * server withholds them.
+   */
+  @Nullable List<String> explainQuery(Connection connection, String sql) throws SQLException;
+
+  /**
    * Returns a query, with a table name as parameter, for the first column, a uniqueness flag and
    * the kind of each index.
    */

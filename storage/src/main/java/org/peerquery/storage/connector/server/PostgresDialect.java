@@ -482,6 +482,29 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public String getSourceColumnsSql(String namesSql) {
+    return """
+        SELECT n.nspname, c.relname, pg_table_is_visible(c.oid)::int, a.attname
+        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_attribute a ON a.attrelid = c.oid
+        WHERE %s AND c.relname IN (%s) AND a.attnum > 0 AND NOT a.attisdropped AND has_column_privilege(c.oid, a.attnum, 'SELECT')
+        ORDER BY n.nspname, c.relname, a.attnum
+        """
+        .formatted(USER_RELATION, namesSql);
+  }
+
+  @Override
+  public String getPlaceholderSql() {
+    return "NULL::macaddr";
+  }
+
+  @Override
+  public List<String> explainQuery(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryColumn(connection, "EXPLAIN (VERBOSE, COSTS OFF) " + sql).stream()
+        .filter(line -> !line.startsWith("Query Identifier:"))
+        .toList();
+  }
+
+  @Override
   public String getTablesSql() {
     return "SELECT c.relname, n.nspname, (c.relkind IN ('v', 'm'))::int FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE "
         + USER_RELATION

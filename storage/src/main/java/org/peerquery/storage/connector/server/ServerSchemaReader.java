@@ -27,9 +27,12 @@ import org.peerquery.storage.connector.ValueLimit;
 final class ServerSchemaReader implements SchemaReader {
   private static final int MARIADB_ACCESS_DENIED_ERROR = 1045;
 
-  /** A view has invalid references, a missing definer, or an illegal mix of collations. */
+  /**
+   * A view has invalid references, a missing definer, an illegal mix of collations, an ambiguous
+   * name, or a UNION or column list of another width.
+   */
   private static final Set<Integer> MARIADB_INVALID_VIEW_ERRORS =
-      Set.of(1356, MARIADB_ACCESS_DENIED_ERROR, 1449, 1267);
+      Set.of(1356, MARIADB_ACCESS_DENIED_ERROR, 1449, 1267, 1052, 1222, 1353, 4002);
 
   private static final String POSTGRES_UNPOPULATED_VIEW_STATE = "55000";
 
@@ -40,6 +43,7 @@ final class ServerSchemaReader implements SchemaReader {
   private final long digest;
   private final Map<String, TableEntry> tables = new HashMap<>();
   private final Map<String, Long> digestsByFromSql = new HashMap<>();
+  private final Map<String, List<ViewSource>> sourcesByFromSql = new HashMap<>();
 
   ServerSchemaReader(
       Connection connection, Dialect dialect, long digest, List<String[]> tableRows) {
@@ -56,8 +60,12 @@ final class ServerSchemaReader implements SchemaReader {
    * transaction ends.
    */
   static List<String> readSignature(Connection connection, String fromSql) throws SQLException {
+    return readQuerySignature(connection, "SELECT * FROM " + fromSql + " LIMIT 0");
+  }
+
+  static List<String> readQuerySignature(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet results = statement.executeQuery("SELECT * FROM " + fromSql + " LIMIT 0")) {
+        ResultSet results = statement.executeQuery(sql)) {
       ResultSetMetaData metadata = results.getMetaData();
       List<String> signature = new ArrayList<>();
       for (int column = 1; column <= metadata.getColumnCount(); column++) {
@@ -181,7 +189,29 @@ final class ServerSchemaReader implements SchemaReader {
 
   @Override
   public StoredTable describeView(String name, String sql) throws SQLException {
-    return describeRelation(name, StoredTable.wrapView(sql), /* isView= */ true, List.of());
+    StoredTable view =
+        describeRelation(name, StoredTable.wrapView(sql), /* isView= */ true, List.of());
+    List<ViewSource> sources = ViewSource.readSources(connection, dialect, view.fromSql());
+    sourcesByFromSql.put(view.fromSql(), sources);
+    digestsByFromSql.put(view.fromSql(), ViewSource.computeDigest(sources));
+    return view;
+  }
+
+  @Override
+  public Map<String, List<String>> readSourceColumns(StoredTable view) {
+    return createBindings(view).getColumnsBySource();
+  }
+
+  @Override
+  public Set<String> findReboundColumns(StoredTable view, Map<String, List<String>> sourceColumns)
+      throws SQLException {
+    return createBindings(view).findReboundColumns(sourceColumns);
+  }
+
+  /** A stored view has no sources, since the server binds its names when it is created. */
+  private ServerViewBindings createBindings(StoredTable view) {
+    return new ServerViewBindings(
+        connection, dialect, view, sourcesByFromSql.getOrDefault(view.fromSql(), List.of()));
   }
 
   @Override

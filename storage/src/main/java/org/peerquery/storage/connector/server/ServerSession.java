@@ -353,16 +353,20 @@ public final class ServerSession implements Session {
     }
     for (Map.Entry<String, Long> source : unconfirmedDigests.entrySet()) {
       long expectedDigest = source.getValue();
-      if (expectedDigest != 0
-          && expectedDigest
-              != dialect.readTableDigest(
-                  getConnection(), Dialect.unquoteIdentifier(source.getKey()))) {
+      if (expectedDigest != 0 && expectedDigest != readSourceDigest(source.getKey())) {
         reportMismatch();
         return true;
       }
     }
     unconfirmedDigests.clear();
     return false;
+  }
+
+  /** A view of {@code peer.yaml} can read another column under the same signature. */
+  private long readSourceDigest(String fromSql) throws SQLException {
+    return fromSql.startsWith("(")
+        ? ViewSource.computeDigest(ViewSource.readSources(getConnection(), dialect, fromSql))
+        : dialect.readTableDigest(getConnection(), Dialect.unquoteIdentifier(fromSql));
   }
 
   /** The snapshot began between two reads of the same token, and so has that token's state. */

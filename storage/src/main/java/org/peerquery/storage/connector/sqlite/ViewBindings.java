@@ -5,22 +5,21 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.StoredTables;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.SourceChanges;
+import org.peerquery.storage.connector.SourceChanges.ColumnChange;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.core.Codes;
 
@@ -40,8 +39,6 @@ final class ViewBindings {
   /** The empty tables have no indexes, and a hint changes no binding. */
   private static final Pattern INDEX_HINT =
       Pattern.compile("(?iU)\\bINDEXED\\s+BY\\s+(?:\\w+|`(?:[^`]|``)+`|\\[[^\\]]+\\])");
-
-  private record ColumnChange(String source, String column, boolean isAdded) {}
 
   private final StoredTable view;
   private final Map<String, List<String>> columnsBySource = new TreeMap<>();
@@ -91,11 +88,17 @@ final class ViewBindings {
     Set<String> rebound = new HashSet<>();
     // A stored view gets other columns from its tables, or from a new definition.
     for (boolean expandsViews : List.of(true, false)) {
-      if (hasMisalignedWildcard(earlierColumnsBySource, expandsViews)) {
+      Map<String, List<String>> comparedColumns = new TreeMap<>(columnsBySource);
+      if (expandsViews) {
+        comparedColumns.keySet().removeAll(definitionsBySource.keySet());
+      }
+      SourceChanges sourceChanges = new SourceChanges(comparedColumns, earlierColumnsBySource);
+      if (sourceChanges.hasMisalignedWildcard(
+          sources -> compilesWithExtraColumns(sources, expandsViews))) {
         return Set.copyOf(StoredTables.listColumnNames(view));
       }
       List<ColumnChange> changes =
-          listChanges(earlierColumnsBySource).stream()
+          sourceChanges.listChanges().stream()
               .filter(change -> definitionsBySource.containsKey(change.source()) != expandsViews)
               .toList();
       if (changes.isEmpty()) {
@@ -118,50 +121,6 @@ final class ViewBindings {
     return rebound;
   }
 
-  /**
-   * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
-   * UNION} or a list of column names, so that it can have the name of another column.
-   */
-  private boolean hasMisalignedWildcard(
-      Map<String, List<String>> earlierColumnsBySource, boolean expandsViews) throws SQLException {
-    Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
-    Set<String> shiftedSources = new HashSet<>();
-    columnsBySource.forEach(
-        (source, columns) -> {
-          if (expandsViews && definitionsBySource.containsKey(source)) {
-            return;
-          }
-          List<String> earlierColumns = getEarlierColumns(earlierColumnsBySource, source);
-          List<Integer> indexes =
-              columns.stream()
-                  .map(column -> StoredTables.findName(earlierColumns, column))
-                  .map(name -> name == null ? -1 : earlierColumns.indexOf(name))
-                  .toList();
-          earlierIndexesBySource.put(source, indexes);
-          if (IntStream.range(0, Math.min(earlierColumns.size(), indexes.size()))
-              .anyMatch(index -> indexes.get(index) != index)) {
-            shiftedSources.add(source);
-          }
-        });
-    if (shiftedSources.isEmpty() || !compilesWithExtraColumns(List.of(), expandsViews)) {
-      return false;
-    }
-    List<String> positionalSources = new ArrayList<>();
-    for (String source : earlierIndexesBySource.keySet()) {
-      if (!compilesWithExtraColumns(List.of(source), expandsViews)) {
-        positionalSources.add(source);
-      }
-    }
-    if (Collections.disjoint(positionalSources, shiftedSources)) {
-      return false;
-    }
-    // If the wildcards give the names themselves and still match, acceptance by name suffices.
-    boolean areAligned =
-        positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
-            || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1;
-    return !areAligned || !compilesWithExtraColumns(positionalSources, expandsViews);
-  }
-
   /** Returns whether the view is valid if each of {@code sources} has one more column. */
   private boolean compilesWithExtraColumns(List<String> sources, boolean expandsViews)
       throws SQLException {
@@ -170,31 +129,6 @@ final class ViewBindings {
     try (Connection schema = createSchema(absentColumns, List.of(), expandsViews)) {
       return compileColumns(schema, List.of()) != null;
     }
-  }
-
-  /** A source without a record counts as unchanged. */
-  private List<String> getEarlierColumns(
-      Map<String, List<String>> earlierColumnsBySource, String source) {
-    String earlierName = StoredTables.findName(earlierColumnsBySource.keySet(), source);
-    return Objects.requireNonNull(
-        earlierName == null
-            ? columnsBySource.get(source)
-            : earlierColumnsBySource.get(earlierName));
-  }
-
-  private List<ColumnChange> listChanges(Map<String, List<String>> earlierColumnsBySource) {
-    List<ColumnChange> changes = new ArrayList<>();
-    columnsBySource.forEach(
-        (source, columns) -> {
-          List<String> earlierColumns = getEarlierColumns(earlierColumnsBySource, source);
-          columns.stream()
-              .filter(column -> StoredTables.findName(earlierColumns, column) == null)
-              .forEach(column -> changes.add(new ColumnChange(source, column, true)));
-          earlierColumns.stream()
-              .filter(column -> StoredTables.findName(columns, column) == null)
-              .forEach(column -> changes.add(new ColumnChange(source, column, false)));
-        });
-    return changes;
   }
 
   private boolean repeatsName(ColumnChange change) {

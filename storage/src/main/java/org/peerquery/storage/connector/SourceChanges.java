@@ -1,0 +1,90 @@
+package org.peerquery.storage.connector;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.peerquery.storage.catalog.StoredTables;
+
+/** Compares the columns of the tables that a view may read with their earlier columns. */
+public record SourceChanges(
+    Map<String, List<String>> columnsBySource, Map<String, List<String>> earlierColumnsBySource) {
+  /** A column that {@code source} has gained or lost. */
+  public record ColumnChange(String source, String column, boolean isAdded) {}
+
+  /** Compiles the view against wider sources. */
+  public interface WidthProbe {
+    /** Returns whether the view stays valid if each of {@code sources} has more columns. */
+    boolean compilesWithExtraColumns(List<String> sources) throws SQLException;
+  }
+
+  public List<ColumnChange> listChanges() {
+    List<ColumnChange> changes = new ArrayList<>();
+    columnsBySource.forEach(
+        (source, columns) -> {
+          List<String> earlierColumns = getEarlierColumns(source);
+          columns.stream()
+              .filter(column -> StoredTables.findName(earlierColumns, column) == null)
+              .forEach(column -> changes.add(new ColumnChange(source, column, true)));
+          earlierColumns.stream()
+              .filter(column -> StoredTables.findName(columns, column) == null)
+              .forEach(column -> changes.add(new ColumnChange(source, column, false)));
+        });
+    return changes;
+  }
+
+  /**
+   * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
+   * UNION} or a list of column names, so that it can have the name of another column.
+   */
+  public boolean hasMisalignedWildcard(WidthProbe probe) throws SQLException {
+    Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
+    Set<String> shiftedSources = new HashSet<>();
+    columnsBySource.forEach(
+        (source, columns) -> {
+          List<String> earlierColumns = getEarlierColumns(source);
+          List<Integer> indexes =
+              columns.stream()
+                  .map(column -> StoredTables.findName(earlierColumns, column))
+                  .map(name -> name == null ? -1 : earlierColumns.indexOf(name))
+                  .toList();
+          earlierIndexesBySource.put(source, indexes);
+          if (IntStream.range(0, Math.min(earlierColumns.size(), indexes.size()))
+              .anyMatch(index -> indexes.get(index) != index)) {
+            shiftedSources.add(source);
+          }
+        });
+    if (shiftedSources.isEmpty() || !probe.compilesWithExtraColumns(List.of())) {
+      return false;
+    }
+    List<String> positionalSources = new ArrayList<>();
+    for (String source : earlierIndexesBySource.keySet()) {
+      if (!probe.compilesWithExtraColumns(List.of(source))) {
+        positionalSources.add(source);
+      }
+    }
+    if (Collections.disjoint(positionalSources, shiftedSources)) {
+      return false;
+    }
+    // If the wildcards give the names themselves and still match, acceptance by name suffices.
+    boolean areAligned =
+        positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
+            || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1;
+    return !areAligned || !probe.compilesWithExtraColumns(positionalSources);
+  }
+
+  /** A source without a record counts as unchanged. */
+  private List<String> getEarlierColumns(String source) {
+    String earlierName = StoredTables.findName(earlierColumnsBySource.keySet(), source);
+    return Objects.requireNonNull(
+        earlierName == null
+            ? columnsBySource.get(source)
+            : earlierColumnsBySource.get(earlierName));
+  }
+}

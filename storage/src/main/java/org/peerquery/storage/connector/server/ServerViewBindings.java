@@ -1,0 +1,299 @@
+package org.peerquery.storage.connector.server;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.catalog.StoredTables;
+import org.peerquery.storage.connector.SourceChanges;
+import org.peerquery.storage.connector.SourceChanges.ColumnChange;
+
+/**
+ * Finds the columns of a view of {@code peer.yaml} that mean something else since its sources have
+ * gained or lost columns. A server binds the view's SQL anew in each statement.
+ *
+ * <p>The view is planned twice, with each changed source shadowed by a {@code WITH} query that has
+ * its earlier and current columns. In one, the added columns have names that the view cannot use;
+ * in the other, the dropped columns have. So the plans differ only where a name has another
+ * binding.
+ */
+final class ServerViewBindings {
+  private static final int MAX_EXTRA_COLUMNS = 100;
+  private static final Pattern NATURAL_JOIN = Pattern.compile("(?i)\\bNATURAL\\b");
+  private static final Pattern SET_OPERATOR = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
+  private static final Pattern WILDCARD = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\bTABLE\\b");
+
+  /** The SQLSTATE classes of a lost connection, a lack of resources and a cancellation. */
+  private static final Pattern TRANSIENT_STATE = Pattern.compile("(08|40|53|57|58|70)...|HY001");
+
+  private static final Pattern WITH_CLAUSE_START =
+      Pattern.compile("(?i)\\bWITH\\s++(?:RECURSIVE\\s++)?+(?!(?:ROLLUP|TIES|QUERY)\\b)");
+
+  private interface Probe {
+    @Nullable List<String> runStatement() throws SQLException;
+  }
+
+  private final Connection connection;
+  private final Dialect dialect;
+  private final StoredTable view;
+  private final List<ViewSource> sources;
+
+  /** Whether all sources are shadowed by constant rows, which need no privilege. */
+  private boolean usesConstantRows;
+
+  ServerViewBindings(
+      Connection connection, Dialect dialect, StoredTable view, List<ViewSource> sources) {
+    this.connection = connection;
+    this.dialect = dialect;
+    this.view = view;
+    this.sources = sources;
+  }
+
+  Map<String, List<String>> getColumnsBySource() {
+    Map<String, List<String>> columnsBySource = new TreeMap<>();
+    sources.forEach(source -> columnsBySource.put(source.getKey(), source.columns()));
+    return columnsBySource;
+  }
+
+  /** Returns the view's columns that had another meaning when its sources had those columns. */
+  Set<String> findReboundColumns(Map<String, List<String>> earlierColumnsBySource)
+      throws SQLException {
+    SourceChanges sourceChanges = new SourceChanges(getColumnsBySource(), earlierColumnsBySource);
+    if (sourceChanges.hasMisalignedWildcard(this::compilesWithExtraColumns)) {
+      return Set.copyOf(StoredTables.listColumnNames(view));
+    }
+    List<ColumnChange> changes =
+        sourceChanges.listChanges().stream()
+            .filter(
+                change ->
+                    containsPattern(NATURAL_JOIN)
+                        || containsPattern(Dialect.compileNamePattern(List.of(change.column()))))
+            .toList();
+    Set<String> rebound = new HashSet<>();
+    if (changes.isEmpty()) {
+      return rebound;
+    }
+    usesConstantRows =
+        dialect.restrictsPlansOfStoredViews() && explainColumn(changes, List.of(), "1") == null;
+    List<ColumnChange> undecidedChanges = new ArrayList<>();
+    if (explainColumn(changes, List.of(), "1") == null) {
+      undecidedChanges.addAll(changes);
+    } else if (!comparePlans(changes, changes, rebound)) {
+      // The view's SQL was edited and needs an added column, or it needs a dropped column's type.
+      for (ColumnChange change : changes) {
+        if (!comparePlans(changes, List.of(change), rebound) && !change.isAdded()) {
+          undecidedChanges.add(change);
+        }
+      }
+    }
+    return undecidedChanges.stream().anyMatch(this::hasUnqualifiedUse)
+        ? Set.copyOf(StoredTables.listColumnNames(view))
+        : rebound;
+  }
+
+  private boolean hasUnqualifiedUse(ColumnChange change) {
+    return containsPattern(NATURAL_JOIN)
+        || Dialect.compileNamePattern(List.of(change.column()))
+            .matcher(view.fromSql())
+            .results()
+            .map(match -> view.fromSql().substring(0, match.start()))
+            .anyMatch(prefix -> !prefix.matches("(?is).*(\\.|\\bAS +)[\"`]?"));
+  }
+
+  /**
+   * Adds to {@code rebound} the columns that have another plan without {@code revertedChanges}.
+   * Returns false if the view is invalid without them.
+   */
+  private boolean comparePlans(
+      List<ColumnChange> changes, List<ColumnChange> revertedChanges, Set<String> rebound)
+      throws SQLException {
+    if (explainColumn(changes, revertedChanges, "1") == null) {
+      return false;
+    }
+    for (String column : StoredTables.listColumnNames(view)) {
+      String columnSql = dialect.quoteIdentifier(column);
+      List<String> plan = explainColumn(changes, revertedChanges, columnSql);
+      if (plan != null && !plan.equals(explainColumn(changes, List.of(), columnSql))) {
+        rebound.add(column);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the plan that reads {@code columnSql} from the view, or null if there is none. */
+  private @Nullable List<String> explainColumn(
+      List<ColumnChange> changes, List<ColumnChange> revertedChanges, String columnSql)
+      throws SQLException {
+    String sql =
+        formatShadowedSelect(
+            columnSql,
+            changes.stream().map(ColumnChange::source).toList(),
+            source -> listRenamedColumns(source, changes, revertedChanges));
+    List<String> plan = runProbe(() -> dialect.explainQuery(connection, sql));
+    if (plan == null) {
+      return null;
+    }
+    // A plan can show the name of a column that nothing reads, and quotes only some names.
+    String text = String.join("\n", plan);
+    for (int index = 0; index < changes.size(); index++) {
+      text = text.replace(formatAbsentName(index), changes.get(index).column());
+    }
+    return List.of(text.replace("\"", ""));
+  }
+
+  private List<String> listRenamedColumns(
+      ViewSource source, List<ColumnChange> changes, List<ColumnChange> revertedChanges) {
+    List<String> items = new ArrayList<>(listColumns(source));
+    for (int index = 0; index < changes.size(); index++) {
+      ColumnChange change = changes.get(index);
+      if (change.source().equals(source.getKey())) {
+        String columnSql = dialect.quoteIdentifier(change.column());
+        String nameSql =
+            change.isAdded() == revertedChanges.contains(change)
+                ? formatAbsentName(index)
+                : columnSql;
+        if (change.isAdded()) {
+          items.set(items.indexOf(columnSql), columnSql + " AS " + nameSql);
+        } else {
+          items.add("NULL AS " + nameSql);
+        }
+      }
+    }
+    return items;
+  }
+
+  private static String formatAbsentName(int index) {
+    return "peerquery_absent_" + index + "_";
+  }
+
+  /**
+   * The extra columns come first and have a rare type. PostgreSQL allows a list of fewer names than
+   * columns, which then shows in the types of the view.
+   */
+  private boolean compilesWithExtraColumns(List<String> sourceKeys) throws SQLException {
+    if (sourceKeys.isEmpty()) {
+      return true;
+    }
+    List<String> signature = readSignature(sourceKeys, 0);
+    if (signature == null) {
+      return !containsPattern(WILDCARD) || !containsPattern(SET_OPERATOR);
+    }
+    int maxWidth = sources.stream().mapToInt(source -> source.columns().size()).max().orElse(1);
+    return signature.equals(readSignature(sourceKeys, Math.min(maxWidth, MAX_EXTRA_COLUMNS)));
+  }
+
+  private @Nullable List<String> readSignature(List<String> sourceKeys, int extraColumnCount)
+      throws SQLException {
+    String sql =
+        formatShadowedSelect(
+            StoredTables.listColumnNames(view).stream()
+                .map(dialect::quoteIdentifier)
+                .collect(Collectors.joining(", ")),
+            sourceKeys,
+            source -> {
+              List<String> items = new ArrayList<>();
+              IntStream.range(0, extraColumnCount)
+                  .mapToObj(
+                      index ->
+                          "%s AS peerquery_extra_%s_%s"
+                              .formatted(
+                                  dialect.getPlaceholderSql(), sources.indexOf(source), index))
+                  .forEach(items::add);
+              items.addAll(listColumns(source));
+              return items;
+            });
+    return runProbe(() -> ServerSchemaReader.readQuerySignature(connection, sql + " LIMIT 0"));
+  }
+
+  private List<String> listColumns(ViewSource source) {
+    return source.columns().stream().map(dialect::quoteIdentifier).toList();
+  }
+
+  /**
+   * Returns a query for {@code columnsSql} of the view, in which each of {@code sourceKeys} has the
+   * select list that {@code itemsFunction} gives. It is invalid if another source has the same
+   * name.
+   */
+  private String formatShadowedSelect(
+      String columnsSql,
+      Collection<String> sourceKeys,
+      Function<ViewSource, List<String>> itemsFunction)
+      throws SQLException {
+    Set<String> tableNames =
+        sources.stream()
+            .filter(source -> usesConstantRows || sourceKeys.contains(source.getKey()))
+            .map(ViewSource::table)
+            .collect(Collectors.toSet());
+    StringJoiner shadows = new StringJoiner(", ");
+    String fromSql = view.fromSql();
+    for (ViewSource source : sources) {
+      if (tableNames.contains(source.table())) {
+        fromSql = source.compileQualifier().matcher(fromSql).replaceAll("");
+        shadows.add(
+            "%1$s AS (SELECT %2$s FROM %3$s)"
+                .formatted(
+                    dialect.quoteIdentifier(source.table()),
+                    String.join(", ", itemsFunction.apply(source)),
+                    formatRowSource(source)));
+      }
+    }
+    // In MariaDB, a nested WITH query does not see those of an outer clause.
+    if (connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")) {
+      fromSql =
+          WITH_CLAUSE_START
+              .matcher(fromSql)
+              .replaceAll("$0" + Matcher.quoteReplacement(shadows + ", "));
+    }
+    return "WITH %s SELECT %s FROM %s".formatted(shadows, columnsSql, fromSql);
+  }
+
+  /** The server would replace the columns of a single row with their values. */
+  private String formatRowSource(ViewSource source) {
+    return usesConstantRows
+        ? "(SELECT %1$s UNION ALL SELECT %1$s) AS peerquery_rows"
+            .formatted("'0' AS " + String.join(", '0' AS ", listColumns(source)))
+        : dialect.quoteIdentifier(source.schema()) + "." + dialect.quoteIdentifier(source.table());
+  }
+
+  /** Returns null if the server refuses the statement of {@code probe}. */
+  private @Nullable List<String> runProbe(Probe probe) throws SQLException {
+    Savepoint savepoint = dialect.abortsTransactionOnError() ? connection.setSavepoint() : null;
+    List<String> result = null;
+    try {
+      result = probe.runStatement();
+    } catch (SQLException e) {
+      if (dialect.isCausedByWriter(e)
+          || dialect.isLockConflict(e)
+          || connection.isClosed()
+          || TRANSIENT_STATE.matcher(Objects.requireNonNullElse(e.getSQLState(), "")).matches()) {
+        throw e;
+      }
+      if (savepoint != null) {
+        connection.rollback(savepoint);
+      }
+    }
+    if (savepoint != null) {
+      connection.releaseSavepoint(savepoint);
+    }
+    return result;
+  }
+
+  private boolean containsPattern(Pattern pattern) {
+    return pattern.matcher(view.fromSql()).find();
+  }
+}

@@ -1,0 +1,174 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+
+/** A changed table withholds only those views of peer.yaml that now read another column. */
+class ServerViewBindingsTest extends ServerEngineFixture {
+  private static final String TABLES_SQL =
+      """
+      CREATE TABLE gift (id INT PRIMARY KEY, title VARCHAR(20), note VARCHAR(20));
+      CREATE TABLE loan (id INT PRIMARY KEY, title VARCHAR(20), remark VARCHAR(20));
+      INSERT INTO gift VALUES (1, 'a', 'b'); INSERT INTO loan VALUES (1, 'c', 'd');
+      CREATE VIEW stored_gift AS SELECT * FROM gift
+      """;
+  private static final String ADD_NOTE_SQL =
+      "ALTER TABLE loan ADD note VARCHAR(20) DEFAULT 'private'";
+  private static final String REPLACE_REMARK_SQL =
+      "ALTER TABLE loan DROP remark, ADD donor VARCHAR(20) DEFAULT 'private'";
+
+  private static final String ORDINARY_VIEWS =
+      """
+      listed: SELECT id, title FROM loan
+      wildcard: SELECT * FROM loan
+      limited: SELECT * FROM (SELECT DISTINCT * FROM loan LIMIT 5) AS recent
+      qualified: SELECT g.note, l.title FROM gift g JOIN loan l ON l.id = g.id
+      correlated: SELECT (SELECT g.note FROM loan l WHERE l.id = g.id) AS note FROM gift g
+      outer_name: SELECT note FROM gift WHERE id IN (SELECT id FROM loan)
+      inner_name: SELECT title FROM loan WHERE id IN (SELECT id FROM gift WHERE note = 'b')
+      with_schema: SELECT note FROM SCHEMA.gift WHERE id IN (SELECT id FROM SCHEMA.loan)
+      with_query: WITH c AS (SELECT * FROM loan) SELECT note FROM gift WHERE id IN (SELECT id FROM c)
+      aliased: SELECT upper(title) AS note FROM loan ORDER BY note
+      united: SELECT note FROM gift UNION SELECT title FROM loan
+      grouped: SELECT l.id, l.title, max(g.note) AS note FROM loan l JOIN gift g ON g.id = l.id GROUP BY l.id
+      of_stored: SELECT note FROM stored_gift WHERE id IN (SELECT id FROM loan)
+      unusual_text: SELECT id, 'it''s "?" 😀' AS label FROM loan
+      """;
+
+  @Test
+  void addedColumnWithholdsNoOrdinaryView() throws Exception {
+    Catalog catalog = createAcceptedCatalog("ordinary", ORDINARY_VIEWS);
+    Layout layout = catalog.getLayout();
+    server.executeSql("ordinary", ADD_NOTE_SQL + (isPostgres() ? "" : " AFTER id"));
+    assertThat(listColumns(catalog.refreshLayout())).isEqualTo(listColumns(layout));
+    server.executeSql("ordinary", "ALTER TABLE loan DROP note");
+    assertThat(listColumns(catalog.refreshLayout())).isEqualTo(listColumns(layout));
+    server.executeSql("ordinary", REPLACE_REMARK_SQL);
+    assertThat(catalog.refreshLayout().tables()).hasSameSizeAs(layout.tables());
+  }
+
+  @Test
+  void reboundNameIsWithheld() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "rebound",
+            """
+            selected: SELECT title, (SELECT note FROM loan) AS note FROM gift
+            filtered: SELECT title FROM gift WHERE EXISTS (SELECT 1 FROM loan WHERE note = 'b')
+            with_schema: SELECT (SELECT note FROM SCHEMA.loan) AS note FROM gift
+            with_query: WITH c AS (SELECT * FROM loan) SELECT (SELECT note FROM c) AS note FROM gift
+            same_alias: SELECT (SELECT max(note) FROM loan x) AS note FROM gift x
+            of_stored: SELECT (SELECT note FROM loan) AS note FROM stored_gift
+            nested_with: SELECT (SELECT note FROM (WITH c AS (SELECT * FROM loan) SELECT * FROM c) AS d) AS note FROM gift
+            chained_with: WITH c AS (SELECT * FROM loan), d AS (SELECT (SELECT note FROM c) AS note FROM gift) SELECT note FROM d
+            natural_join: SELECT remark FROM gift NATURAL JOIN loan
+            """);
+    server.executeSql("rebound", ADD_NOTE_SQL);
+    assertThat(listColumns(catalog.refreshLayout())).isSubsetOf("selected.title");
+    assertThat(listColumns(catalog.refreshLayout())).isSubsetOf("selected.title");
+    server.executeSql("rebound", "ALTER TABLE loan DROP note");
+    assertThat(catalog.refreshLayout().tables()).hasSize(9);
+  }
+
+  @Test
+  void droppedColumnDoesNotPassItsNameOn() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "dropped",
+            """
+            text_name: SELECT (SELECT title FROM loan) AS title FROM gift
+            number_name: SELECT (SELECT id + 1 FROM loan) AS id FROM gift
+            """);
+    server.executeSql("dropped", "ALTER TABLE loan DROP title, DROP id");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+  }
+
+  @Test
+  void shiftedPositionalWildcardIsWithheld() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "shifted",
+            """
+            united: SELECT * FROM gift UNION ALL SELECT * FROM loan
+            half_listed: SELECT id, title, note FROM gift UNION SELECT * FROM SCHEMA.loan
+            column_list: WITH c (i, t, r) AS (SELECT * FROM loan) SELECT r FROM c
+            """);
+    server.executeSql("shifted", REPLACE_REMARK_SQL);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+  }
+
+  @Test
+  void unionOfTablesThatChangeAlikeStaysPublished() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog("alike", "v: SELECT * FROM gift UNION ALL SELECT * FROM loan");
+    String changeSql = " ADD donor VARCHAR(20)" + (isPostgres() ? "" : " AFTER id");
+    server.executeSql("alike", "ALTER TABLE gift" + changeSql + "; ALTER TABLE loan" + changeSql);
+    assertThat(listColumns(catalog.refreshLayout())).containsExactly("v.id", "v.title", "v.note");
+  }
+
+  @Test
+  void viewThatAnAddedColumnMakesInvalidIsWithheldAlone() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "invalid",
+            """
+            united: SELECT * FROM gift UNION ALL SELECT * FROM loan
+            ambiguous: SELECT note FROM gift JOIN loan ON loan.id = gift.id
+            column_list: WITH c (i, t, r) AS (SELECT * FROM loan) SELECT r FROM c
+            listed: SELECT title FROM loan
+            """);
+    server.executeSql("invalid", ADD_NOTE_SQL);
+    assertThat(catalog.refreshLayout().tables())
+        .extracting(Table::name)
+        .contains("listed")
+        .doesNotContain("united", "ambiguous");
+  }
+
+  @Test
+  void taskRightAfterTheChangeReadsNoNewColumn() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog("immediate", "v: SELECT (SELECT note FROM loan) AS note FROM gift");
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[b]");
+      server.executeSql("immediate", "ALTER TABLE loan ADD donor VARCHAR(20)");
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[b]");
+      server.executeSql("immediate", ADD_NOTE_SQL);
+      assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+    }
+  }
+
+  private Catalog createAcceptedCatalog(String database, String viewsYaml) throws Exception {
+    Catalog catalog =
+        createCatalog(
+            database,
+            TABLES_SQL,
+            "tables: []\nviews:\n"
+                + viewsYaml.replace("SCHEMA", isPostgres() ? "public" : database).indent(2));
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    assertThat(catalog.getLayout().tables()).hasSize((int) viewsYaml.lines().count());
+    return catalog;
+  }
+
+  private static List<String> listColumns(Layout layout) {
+    return layout.tables().stream()
+        .flatMap(
+            table -> table.columns().stream().map(column -> table.name() + "." + column.name()))
+        .toList();
+  }
+}
