@@ -162,6 +162,14 @@ public final class MappingDrafter {
       return false;
     }
     Column key = target.getColumn(keyId);
+    List<Column> referencedKey = listReferencedColumns(source, from, sourceParent);
+    // The row's own value, such as an item's number, has the name of the key but is no link to it.
+    if (!referencedKey.isEmpty()
+        && match.referencedTable() == null
+        && match.equals(NameMatcher.findColumn(from, key.name()))
+        && NameMatcher.findColumn(sourceParent, key.name()) != null) {
+      return true;
+    }
     Set<Column> copiedKey = new HashSet<>();
     for (Column part :
         NameMatcher.isCompositeKeyPart(target, parent, key)
@@ -179,7 +187,6 @@ public final class MappingDrafter {
     if (!primaryKey.isEmpty() && copiedKey.containsAll(primaryKey)) {
       return false;
     }
-    List<Column> referencedKey = listReferencedColumns(source, from, sourceParent);
     return referencedKey.isEmpty()
         ? primaryKey.containsAll(copiedKey)
         : !copiedKey.containsAll(referencedKey);

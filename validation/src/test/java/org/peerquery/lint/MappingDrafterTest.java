@@ -90,6 +90,23 @@ class MappingDrafterTest {
     assertThat(draftItemRule(graph.getGraph().getLayout("unlinked"), target)).contains("s.code");
   }
 
+  @Test
+  void fillsNoForeignKeyFromAColumnThatOnlySharesTheNameOfThePrimaryKey() {
+    Layout target = createKeyedLayout(List.of("code"));
+    List<Column> itemColumns =
+        List.of(
+            new Column(
+                "parent", ValueType.TEXT, false, false, false, "folder", "code", false, null),
+            new Column("code", ValueType.TEXT, false, false, false, null));
+    Layout source =
+        new Layout(
+            List.of(
+                target.tables().getFirst(),
+                new Table("item", itemColumns, List.of(), List.of(), null, null)));
+    assertThat(draftItemRule(source, target)).doesNotContain("s.code");
+    assertThat(draftItemRule(target, target)).contains("s.code");
+  }
+
   private static String draftItemRule(Layout source, Layout target) {
     String draft = MappingDrafter.draftMapping("a", source, "b", target);
     return draft.substring(draft.indexOf("INSERT INTO b.item"));
