@@ -8,3 +8,4 @@
 - **Test:** The case `key_copied_under_network_scope`.
 - **Script:** That case and `explore_undeclared.py` on processes failed before and pass now.
 - **Cost:** Not timed.
+- **Mixed releases:** A coordinator on 0.2.0 still crosses these rows. With the coordinators upgraded, members on 0.2.0 give the right answer.

@@ -56,9 +56,11 @@ final class BodyCompiler {
     for (int index = 0; index < entries.size(); index++) {
       Select.From from = entries.get(index);
       if (!valueJoinIndexes.get(index)) {
-        compiled.set(
-            index,
-            new Select.From(from.tableIndex(), from.optional(), compileCondition(from.on())));
+        Condition on =
+            readsUnion && index >= select.from().size()
+                ? Conditions.mapComparisons(from.on(), this::compileKeyJoin)
+                : compileCondition(from.on());
+        compiled.set(index, new Select.From(from.tableIndex(), from.optional(), on));
       }
     }
     return new Select(compiled, compileCondition(select.where()), select.outputs(), false);
@@ -87,6 +89,11 @@ final class BodyCompiler {
   /** Returns the first column of the set that links {@code column} to a natural key, or null. */
   @Nullable ColumnId findLink(ColumnRef column) {
     return links.findRepresentative(getColumnId(column));
+  }
+
+  /** Returns whether {@code expression} gives each value of the linked {@code column}, or NULL. */
+  boolean keepsValue(Expression expression, ColumnRef column) {
+    return NormalForms.keepsValue(expression, links.getNormalForms(getColumnId(column)));
   }
 
   /** Returns the hidden column of {@code kind} for {@code column}, or else {@code column}. */
@@ -170,6 +177,43 @@ final class BodyCompiler {
           List.of(byValue, new Condition.Or(List.of(equateKeys(left, right), inequality))));
     }
     return byValue;
+  }
+
+  /**
+   * Compiles a comparison of {@link #addOptionalEntry} on the union of all paths. If it applies one
+   * function to a {@code peer_scoped} key and to an unlinked text column, then rows with equal
+   * values meet only as in {@link #compileJoin}, since the last mapping may have linked the two.
+   */
+  private Condition compileKeyJoin(Condition comparison) {
+    Condition compiled = compileCondition(comparison);
+    if (!(comparison instanceof Condition.Equal(Expression.Call keyCall, Expression.Call call))) {
+      return compiled;
+    }
+    List<ColumnRef> columns = List.copyOf(Expressions.listColumns(List.of(keyCall, call)));
+    if (columns.size() != 2) {
+      return compiled;
+    }
+    ColumnRef key = columns.getFirst();
+    ColumnRef column = columns.getLast();
+    ColumnId scopedKey = findLink(key);
+    if (scopedKey == null
+        || findLink(column) != null
+        || getType(key) != ValueType.TEXT
+        || !Expressions.mapLeaves(call, leaf -> leaf.equals(column) ? key : leaf).equals(keyCall)) {
+      return compiled;
+    }
+    ColumnRef keyValue = findPathValue(key, scopedKey);
+    ColumnRef columnValue = findPathValue(column, scopedKey);
+    if (keyValue == null || columnValue == null) {
+      return compiled;
+    }
+    Condition sameRowOrOtherValue =
+        new Condition.Or(
+            List.of(
+                equateHiddenColumns(Kind.KEY, key, column),
+                new Condition.Equal(keyValue, columnValue),
+                createTextInequality(key, column)));
+    return new Condition.And(List.of(compiled, sameRowOrOtherValue));
   }
 
   ValueType getType(ColumnRef column) {

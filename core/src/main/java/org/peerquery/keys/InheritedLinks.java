@@ -24,11 +24,10 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
   /** {@code pathLinks} are those of the previous mapping on the path. */
   static InheritedLinks of(
       Mapping mapping, Layout sourceLayout, KeyLinks pathLinks, Layout targetLayout) {
-    // The union of all paths has only the links of peer_scoped keys.
+    // The union of all paths has only the links of peer_scoped keys. A column with the name of one
+    // joins it within a path, which KeyVariants keeps if the copies are linked.
     KeyLinks sourceLinks =
-        mapping.networkScope()
-            ? KeyLinks.collectDeclaredLinks(sourceLayout).retainPeerScoped(sourceLayout)
-            : pathLinks;
+        mapping.networkScope() ? KeyLinks.collectScopedLinksByName(sourceLayout) : pathLinks;
     List<MappingKey> keys = new ArrayList<>();
     Map<Expression, MappingKey> copiedKeys = new LinkedHashMap<>();
     for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {

@@ -70,10 +70,11 @@ public final class KeyCompiler {
   public static KeyLinks computeTargetLinks(
       Mapping mapping, Layout sourceLayout, KeyLinks sourceLinks, Layout targetLayout) {
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
-    return links.equals(KeyLinks.NONE)
-            || (sourceLinks.equals(KeyLinks.NONE) && !mapping.networkScope())
-        ? links
-        : InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout).targetLinks();
+    if (!links.equals(KeyLinks.NONE)
+        && (mapping.networkScope() || !sourceLinks.equals(KeyLinks.NONE))) {
+      links = InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout).targetLinks();
+    }
+    return links.addNormalForms(mapping);
   }
 
   /**

@@ -15,6 +15,7 @@ import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
+import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueType;
 
 /**
@@ -29,14 +30,45 @@ public final class KeyLinks {
   static final Comparator<ColumnId> COLUMN_ORDER =
       Comparator.comparingInt(ColumnId::tableIndex).thenComparingInt(ColumnId::columnIndex);
 
+  private record TypedName(String name, ValueType type) {
+    TypedName(Column column) {
+      this(column.name(), column.type());
+    }
+  }
+
   /** Maps each linked column to the first column of its set. */
   private final Map<ColumnId, ColumnId> representatives;
+
+  /** The functions that change no value of a linked column. See {@link NormalForms}. */
+  private final Map<ColumnId, Set<OneWay>> normalForms;
 
   private final int hash;
 
   private KeyLinks(Map<ColumnId, ColumnId> representatives) {
+    this(representatives, Map.of());
+  }
+
+  private KeyLinks(
+      Map<ColumnId, ColumnId> representatives, Map<ColumnId, Set<OneWay>> normalForms) {
     this.representatives = Map.copyOf(representatives);
+    this.normalForms = Map.copyOf(normalForms);
     this.hash = this.representatives.hashCode();
+  }
+
+  /** Returns these links with the normal forms of the values that {@code mapping} writes. */
+  KeyLinks addNormalForms(Mapping mapping) {
+    return representatives.isEmpty()
+        ? this
+        : new KeyLinks(representatives, NormalForms.collectByColumn(mapping, getColumns()));
+  }
+
+  Set<OneWay> getNormalForms(ColumnId column) {
+    return normalForms.getOrDefault(column, Set.of());
+  }
+
+  /** Returns whether rules compiled for these links can assume what stored rows do not satisfy. */
+  public boolean hasNormalForms() {
+    return !normalForms.isEmpty();
   }
 
   /**
@@ -76,11 +108,6 @@ public final class KeyLinks {
    * tables equal links.
    */
   KeyLinks linkUnfilledColumns(Mapping mapping, Layout layout, KeyLinks declared) {
-    record TypedName(String name, ValueType type) {
-      TypedName(Column column) {
-        this(column.name(), column.type());
-      }
-    }
     Map<TypedName, ColumnId> linkedByName = new HashMap<>();
     getColumns().stream()
         .filter(id -> !declared.getColumns().contains(id))
@@ -126,6 +153,31 @@ public final class KeyLinks {
       }
     }
     return representatives.isEmpty() ? NONE : new KeyLinks(representatives);
+  }
+
+  /**
+   * Returns the declared links of the {@code peer_scoped} keys, and adds each column without a link
+   * to the set of the first such key with its name and type.
+   */
+  static KeyLinks collectScopedLinksByName(Layout layout) {
+    KeyLinks declared = collectDeclaredLinks(layout);
+    KeyLinks scoped = declared.retainPeerScoped(layout);
+    Map<TypedName, ColumnId> keysByName = new HashMap<>();
+    scoped.getColumns().stream()
+        .filter(id -> layout.getColumn(id).peerScoped())
+        .sorted(COLUMN_ORDER)
+        .forEach(id -> keysByName.putIfAbsent(new TypedName(layout.getColumn(id)), id));
+    Map<ColumnId, ColumnId> merged = new HashMap<>(scoped.representatives);
+    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      for (int index = 0; index < layout.tables().get(tableIndex).columns().size(); index++) {
+        ColumnId id = new ColumnId(tableIndex, index);
+        ColumnId key = keysByName.get(new TypedName(layout.getColumn(id)));
+        if (key != null && !declared.getColumns().contains(id) && isLinkable(layout, id)) {
+          mergeSets(merged, List.of(id, key));
+        }
+      }
+    }
+    return new KeyLinks(merged);
   }
 
   private static void mergeSets(Map<ColumnId, ColumnId> representatives, List<ColumnId> columns) {
@@ -182,7 +234,8 @@ public final class KeyLinks {
     return this == other
         || (other instanceof KeyLinks links
             && hash == links.hash
-            && representatives.equals(links.representatives));
+            && representatives.equals(links.representatives)
+            && normalForms.equals(links.normalForms));
   }
 
   @Override

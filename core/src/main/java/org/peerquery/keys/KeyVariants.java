@@ -43,7 +43,7 @@ final class KeyVariants {
 
   /**
    * The first use of each group that reads a natural key of the source, if the groups differ in
-   * those keys, or {@link #normalizesLinks}. Otherwise empty.
+   * those keys, or {@link #normalizesLinks} and a spelling can change. Otherwise empty.
    */
   private final List<KeyUse> linkedUses;
 
@@ -61,7 +61,8 @@ final class KeyVariants {
     inheritsKeys =
         key.getGroups().stream().map(group -> listLinks(group.getFirst())).distinct().count() == 1;
     linkedUses =
-        (inheritsKeys && !normalizesLinks) || key.getClause() != KeyClause.VALUE
+        (inheritsKeys && (!normalizesLinks || key.getUses().stream().allMatch(this::keepsSpelling)))
+                || key.getClause() != KeyClause.VALUE
             ? List.of()
             : listLinkedUses();
   }
@@ -314,6 +315,15 @@ final class KeyVariants {
         .map(ColumnRef.class::cast)
         .filter(column -> bodies.apply(use).findLink(column) != null)
         .toList();
+  }
+
+  /** Returns whether {@code use} reads its linked columns bare, or in the form that they have. */
+  private boolean keepsSpelling(KeyUse use) {
+    return use.getArguments().stream()
+        .allMatch(
+            argument ->
+                listLinkedColumns(use, argument).stream()
+                    .allMatch(column -> bodies.apply(use).keepsValue(argument, column)));
   }
 
   private boolean normalizesLink(KeyUse use) {

@@ -56,8 +56,24 @@ final class CaseFilesTest {
 
   @Test
   @ExpectedToFail("each such mapping adds self-joins, so the plan reaches the rewriting limit")
-  void chainOfKeysFromTrimGivesACompleteAnswer() {
-    assertCompleteRows(CaseFile.readCase(Path.of("testing/cases/open/key_from_trim_chain.json")));
+  void chainOfKeysInAlternatingCaseGivesACompleteAnswer() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_from_alternating_case_chain.json")));
+  }
+
+  @Test
+  @ExpectedToFail("a network-scoped mapping unites all paths, within which spellings meet by value")
+  void keyFromTrimKeepsArchivesApartAfterNetworkScope() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_from_trim_after_network_scope.json")));
+  }
+
+  @Test
+  @ExpectedToFail("under network scope, only a declared link or an equal name passes a link on")
+  void networkScopedCopyKeepsAnUndeclaredLinkWithAnotherName() {
+    assertCompleteRows(
+        CaseFile.readCase(
+            Path.of("testing/cases/open/key_undeclared_renamed_under_network_scope.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {

@@ -110,9 +110,10 @@ final class CompiledMapping {
                   .filter(rule -> !rule.select().storedOnly())
                   .toList();
           // Stored rows inherit no links, under which the next mapping could mix functions in a
-          // key.
+          // key. Nor are their values in a normal form.
           if (!sourceLinks.equals(KeyLinks.NONE)
-              && (mixesFunctionsInKey(rules)
+              && (sourceLinks.hasNormalForms()
+                  || mixesFunctionsInKey(rules)
                   || !getRelayedLinks(sourceLinks).equals(targetLinks))) {
             hasMixedKeys = true;
           }
