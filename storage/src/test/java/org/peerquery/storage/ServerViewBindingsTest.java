@@ -1,6 +1,7 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
@@ -10,6 +11,7 @@ import static org.peerquery.storage.Subqueries.selectAll;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
@@ -82,6 +84,55 @@ class ServerViewBindingsTest extends ServerEngineFixture {
     assertThat(listColumns(catalog.refreshLayout())).isSubsetOf("selected.title");
     server.executeSql("rebound", "ALTER TABLE loan DROP note");
     assertThat(catalog.refreshLayout().tables()).hasSize(9);
+  }
+
+  @Test
+  void wholeRowValueWithANewColumnIsWithheld() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "whole_row",
+            """
+            as_json: SELECT title, to_jsonb(l) AS data FROM loan l
+            as_text: SELECT loan::text AS data FROM loan
+            as_row: SELECT ROW(l.*)::text AS data FROM loan l
+            nested: SELECT to_jsonb(x) AS data FROM (SELECT * FROM loan LIMIT 5) AS x
+            twice: SELECT to_jsonb(a) AS data FROM loan a JOIN loan b USING (id)
+            grouped: SELECT id, title, to_jsonb(l) AS data FROM loan l GROUP BY id
+            listed: SELECT to_jsonb(x) AS data FROM (SELECT id, title FROM loan) AS x
+            other_row: SELECT to_jsonb(g) AS data FROM gift g JOIN loan a USING (id) JOIN loan b USING (id)
+            pairs: SELECT id, title, count(*), count(DISTINCT (id, remark)) AS n FROM loan GROUP BY id
+            patterned: SELECT title FROM (SELECT * FROM loan LIMIT 5) AS x WHERE title ~ 'c.*'
+            """);
+    server.executeSql("whole_row", "ALTER TABLE loan ADD donor TEXT DEFAULT 'private'");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .containsExactly(
+            "as_json.title",
+            "grouped.id",
+            "grouped.title",
+            "listed.data",
+            "other_row.data",
+            "pairs.id",
+            "pairs.title",
+            "pairs.count",
+            "pairs.n",
+            "patterned.title");
+  }
+
+  @Test
+  @ExpectedToFail("the sources of a stored view on a server are not recorded")
+  void wholeRowValueOfAStoredViewHasNoNewColumn() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "stored_row",
+            TABLES_SQL + "; CREATE VIEW v AS SELECT to_jsonb(l) AS data FROM loan l",
+            "tables: [v]");
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql("stored_row", ADD_NOTE_SQL);
+    List<String> rows =
+        catalog.refreshLayout().tables().isEmpty() ? List.of() : SqliteFixture.scanRows(catalog, 0);
+    assertThat(rows).noneMatch(row -> row.contains("private"));
   }
 
   @Test

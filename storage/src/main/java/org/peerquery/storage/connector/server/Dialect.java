@@ -155,6 +155,11 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return false;
   }
 
+  /** Returns whether an expression can read a whole row of a table as one value. */
+  default boolean hasRowValues() {
+    return false;
+  }
+
   /** Returns a NULL that is unlikely to have the type of a stored column. */
   String getPlaceholderSql();
 

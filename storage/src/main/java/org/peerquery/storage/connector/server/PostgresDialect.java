@@ -493,6 +493,11 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public boolean hasRowValues() {
+    return true;
+  }
+
+  @Override
   public String getPlaceholderSql() {
     return "NULL::macaddr";
   }

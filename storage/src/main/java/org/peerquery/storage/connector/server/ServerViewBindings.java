@@ -34,6 +34,8 @@ import org.peerquery.storage.connector.SourceChanges.ColumnChange;
  */
 final class ServerViewBindings {
   private static final int MAX_EXTRA_COLUMNS = 100;
+  private static final Pattern ROW_VALUE = Pattern.compile("\\.\\*|\\bROW\\(");
+  private static final Pattern TABLE_ROW_VALUE = Pattern.compile("\\.\\*");
   private static final Pattern NATURAL_JOIN = Pattern.compile("(?i)\\bNATURAL\\b");
   private static final Pattern SET_OPERATOR = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
   private static final Pattern WILDCARD = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\bTABLE\\b");
@@ -84,7 +86,7 @@ final class ServerViewBindings {
                     containsPattern(NATURAL_JOIN)
                         || containsPattern(Dialect.compileNamePattern(List.of(change.column()))))
             .toList();
-    Set<String> rebound = new HashSet<>();
+    Set<String> rebound = findWidenedRowValues(sourceChanges.listChanges());
     if (changes.isEmpty()) {
       return rebound;
     }
@@ -104,6 +106,51 @@ final class ServerViewBindings {
     return undecidedChanges.stream().anyMatch(this::hasUnqualifiedUse)
         ? Set.copyOf(StoredTables.listColumnNames(view))
         : rebound;
+  }
+
+  /** Returns the columns that read an added column in a row value, such as {@code to_jsonb(t)}. */
+  private Set<String> findWidenedRowValues(List<ColumnChange> changes) throws SQLException {
+    List<ColumnChange> additions = changes.stream().filter(ColumnChange::isAdded).toList();
+    Set<String> widened = new HashSet<>();
+    if (additions.isEmpty() || !dialect.hasRowValues() || !hasPlanMatch("*", ROW_VALUE)) {
+      return widened;
+    }
+    List<String> sourceKeys = additions.stream().map(ColumnChange::source).toList();
+    for (String column : StoredTables.listColumnNames(view)) {
+      String columnSql = dialect.quoteIdentifier(column);
+      if (hasPlanMatch(columnSql, ROW_VALUE)) {
+        List<String> earlierPlan =
+            explainQuery(
+                formatShadowedSelect(
+                    columnSql, sourceKeys, source -> listEarlierColumns(source, additions)));
+        if (earlierPlan == null
+            ? hasPlanMatch(columnSql, TABLE_ROW_VALUE)
+                || containsPattern(TABLE_ROW_VALUE)
+                || containsPattern(WILDCARD)
+            : !earlierPlan.equals(
+                explainQuery(formatShadowedSelect(columnSql, sourceKeys, this::listColumns)))) {
+          widened.add(column);
+        }
+      }
+    }
+    return widened;
+  }
+
+  private boolean hasPlanMatch(String columnSql, Pattern pattern) throws SQLException {
+    List<String> plan = explainQuery("SELECT " + columnSql + " FROM " + view.fromSql());
+    return plan != null
+        && plan.stream().anyMatch(line -> pattern.matcher(line.replaceAll("'[^']*'::", "")).find());
+  }
+
+  private List<String> listEarlierColumns(ViewSource source, List<ColumnChange> additions) {
+    return source.columns().stream()
+        .filter(column -> !additions.contains(new ColumnChange(source.getKey(), column, true)))
+        .map(dialect::quoteIdentifier)
+        .toList();
+  }
+
+  private @Nullable List<String> explainQuery(String sql) throws SQLException {
+    return runProbe(() -> dialect.explainQuery(connection, sql));
   }
 
   private boolean hasUnqualifiedUse(ColumnChange change) {
@@ -144,7 +191,7 @@ final class ServerViewBindings {
             columnSql,
             changes.stream().map(ColumnChange::source).toList(),
             source -> listRenamedColumns(source, changes, revertedChanges));
-    List<String> plan = runProbe(() -> dialect.explainQuery(connection, sql));
+    List<String> plan = explainQuery(sql);
     if (plan == null) {
       return null;
     }
@@ -245,9 +292,11 @@ final class ServerViewBindings {
       if (tableNames.contains(source.table())) {
         fromSql = source.compileQualifier().matcher(fromSql).replaceAll("");
         shadows.add(
-            "%1$s AS (SELECT %2$s FROM %3$s)"
+            "%s AS %s(SELECT %s FROM %s)"
                 .formatted(
                     dialect.quoteIdentifier(source.table()),
+                    // A materialized query would show the columns that nothing reads.
+                    dialect.hasRowValues() ? "NOT MATERIALIZED " : "",
                     String.join(", ", itemsFunction.apply(source)),
                     formatRowSource(source)));
       }
