@@ -41,11 +41,13 @@ public record SourceChanges(
 
   /**
    * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
-   * UNION} or a list of column names, so that it can have the name of another column.
+   * UNION} or a list of column names, so that it can have the name of another column. A table
+   * that gains or loses its last column moves those of the next table in a join.
    */
   public boolean hasMisalignedWildcard(WidthProbe probe) throws SQLException {
     Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
     Set<String> shiftedSources = new HashSet<>();
+    Set<String> resizedSources = new HashSet<>();
     columnsBySource.forEach(
         (source, columns) -> {
           List<String> earlierColumns = getEarlierColumns(source);
@@ -59,8 +61,11 @@ public record SourceChanges(
               .anyMatch(index -> indexes.get(index) != index)) {
             shiftedSources.add(source);
           }
+          if (columns.size() != earlierColumns.size()) {
+            resizedSources.add(source);
+          }
         });
-    if (shiftedSources.isEmpty() || !probe.compilesWithExtraColumns(List.of())) {
+    if ((shiftedSources.isEmpty() && resizedSources.size() < 2) || !probe.compilesWithExtraColumns(List.of())) {
       return false;
     }
     List<String> positionalSources = new ArrayList<>();
@@ -69,13 +74,14 @@ public record SourceChanges(
         positionalSources.add(source);
       }
     }
-    if (Collections.disjoint(positionalSources, shiftedSources)) {
-      return false;
-    }
-    // If the wildcards give the names themselves and still match, acceptance by name suffices.
     boolean areAligned =
         positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
             || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1;
+    if (Collections.disjoint(positionalSources, shiftedSources)) {
+      // After a change in the width of only one source, the view is valid only with edited SQL.
+      return !areAligned && positionalSources.stream().filter(resizedSources::contains).count() > 1;
+    }
+    // If the wildcards give the names themselves and still match, acceptance by name suffices.
     return !areAligned || !probe.compilesWithExtraColumns(positionalSources);
   }
 

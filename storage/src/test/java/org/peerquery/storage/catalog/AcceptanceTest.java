@@ -337,6 +337,44 @@ class AcceptanceTest {
     assertThat(listPublished(startView("v", sql))).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM ledger UNION ALL SELECT * FROM gift, loan | ALTER TABLE ledger ADD donor TEXT
+          SELECT * FROM ledger UNION ALL SELECT * FROM gift, loan | ALTER TABLE loan DROP remark
+          WITH c(title, due, remark) AS (SELECT * FROM gift, loan) SELECT * FROM c | ALTER TABLE loan DROP remark
+          SELECT due, CAST((SELECT * FROM gift) AS TEXT) AS title FROM loan | ALTER TABLE gift DROP title
+          """)
+  void newLastColumnOfAJoinOrScalarSubqueryTakesNoAcceptedName(String sql, String changeSql)
+      throws Exception {
+    executeSql(
+        directory,
+        """
+        CREATE TABLE gift (title TEXT); CREATE TABLE loan (due TEXT, remark TEXT);
+        CREATE TABLE ledger (title TEXT, due TEXT, remark TEXT)
+        """);
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE gift ADD donor TEXT; " + changeSql);
+
+    assertThat(listPublished(catalog)).isEmpty();
+    assertThat(listPublished(startView("v", sql))).isEmpty();
+    startView("v", sql).acceptLayout();
+    assertThat(listPublished(startView("v", sql))).isNotEmpty();
+  }
+
+  @Test
+  void columnListThatIsExtendedWithItsTableKeepsItsAcceptedNames() throws Exception {
+    executeSql(directory, "CREATE TABLE gift (title TEXT)");
+    startView("v", "WITH c(title) AS (SELECT * FROM gift) SELECT title FROM c");
+    executeSql(directory, "ALTER TABLE gift ADD donor TEXT");
+    assertThat(
+            listPublished(
+                startView("v", "WITH c(title, donor) AS (SELECT * FROM gift) SELECT title FROM c")))
+        .containsExactly("v.title");
+  }
+
   @Test
   void unionStaysPublishedIfItsTablesChangeAlike() throws Exception {
     executeSql(

@@ -127,7 +127,8 @@ final class ViewBindings {
     List<ColumnChange> absentColumns =
         sources.stream().map(source -> new ColumnChange(source, "peerquery_extra", false)).toList();
     try (Connection schema = createSchema(absentColumns, List.of(), expandsViews)) {
-      return compileColumns(schema, List.of()) != null;
+      // SQLite checks the width of a scalar subquery only if its column is selected.
+      return compileSelect(schema, "*") != null;
     }
   }
 
@@ -206,9 +207,12 @@ final class ViewBindings {
   /** Returns the bytecode that reads the view's {@code columns}, or null if that is invalid. */
   private @Nullable List<List<String>> compileColumns(Connection schema, List<String> columns)
       throws SQLException {
-    String sql =
-        "EXPLAIN SELECT %s FROM %s"
-            .formatted(columns.isEmpty() ? "1" : formatNames(columns), view.fromSql());
+    return compileSelect(schema, columns.isEmpty() ? "1" : formatNames(columns));
+  }
+
+  private @Nullable List<List<String>> compileSelect(Connection schema, String columnsSql)
+      throws SQLException {
+    String sql = "EXPLAIN SELECT %s FROM %s".formatted(columnsSql, view.fromSql());
     try {
       return Jdbc.queryRows(schema, normalizeSql(sql)).stream()
           .map(instruction -> Arrays.asList(instruction).subList(0, COMPARED_FIELD_COUNT))
