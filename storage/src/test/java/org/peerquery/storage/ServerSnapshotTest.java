@@ -265,6 +265,43 @@ class ServerSnapshotTest extends ServerEngineFixture {
         .isTrue();
   }
 
+  @Test
+  void manyRangeReadsAreInvalidatedOnlyByTheirOwnRows() throws Exception {
+    assumeFalse(isPostgres());
+    String sql =
+        "CREATE TABLE letter (id INTEGER PRIMARY KEY, revision INTEGER) ENGINE = MyISAM; INSERT INTO letter VALUES "
+            + IntStream.range(0, LOOKUP_COUNT)
+                .mapToObj(key -> "(" + key + ", 0)")
+                .collect(Collectors.joining(", "));
+    Catalog catalog = createCatalog("ranges", sql, "tables: all");
+    assertThat(areEvenRangesValid(catalog, "ranges", 1001)).isTrue();
+    assertThat(areEvenRangesValid(catalog, "ranges", 1000)).isFalse();
+  }
+
+  /** Reads each even key as a range, and validates while the row {@code changedKey} is updated. */
+  private boolean areEvenRangesValid(Catalog catalog, String database, int changedKey)
+      throws Exception {
+    String updateSql = "UPDATE letter SET revision = revision + 1 WHERE id = " + changedKey;
+    try (Session session = Catalog.createSession(catalog.getConfig());
+        Connection application = server.openConnection(database);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      PublishedTable table =
+          catalog.resolveSchema(session, session.beginSnapshot(() -> false)).tables().getFirst();
+      session.prepareTables(List.of(table));
+      for (long key = 0; key < LOOKUP_COUNT; key += 2) {
+        Probe probe = new Probe(Probe.Kind.RANGE, 0, List.of(key, key));
+        session.openCursor(table, TableScan.selectAllColumns(table), probe).close();
+      }
+      Jdbc.executeSql(application, updateSql);
+      Future<Boolean> validation = executor.submit(session::validateSnapshot);
+      while (!validation.isDone()) {
+        Jdbc.executeSql(application, updateSql);
+        Thread.sleep(5);
+      }
+      return validation.get();
+    }
+  }
+
   private static long readOpenedTableCount(Connection connection) throws SQLException {
     return Long.parseLong(
         Jdbc.queryRows(connection, "SHOW GLOBAL STATUS LIKE 'Opened_tables'").getFirst()[1]);

@@ -33,11 +33,13 @@ import org.peerquery.storage.connector.Probe;
 final class ReadSet {
   /** One statement. {@code checksum} is the sum of the hashes of the rows that it has returned. */
   static final class Read {
+    private final Probe probe;
     private final String hashSql;
     private final List<@Nullable Object> parameters;
     private BigInteger checksum = BigInteger.ZERO;
 
-    private Read(String hashSql, List<@Nullable Object> parameters) {
+    private Read(Probe probe, String hashSql, List<@Nullable Object> parameters) {
+      this.probe = probe;
       this.hashSql = hashSql;
       this.parameters = parameters;
     }
@@ -59,6 +61,9 @@ final class ReadSet {
 
   /** The server opens a MyISAM table's data file once for each branch of a {@code UNION}. */
   private static final int MAX_GROUP_BRANCHES = 256;
+
+  /** Beyond its optimizer's limits, a server tests each range on each row of the table. */
+  private static final int MAX_COVERING_RANGES = 4096;
 
   private final Dialect dialect;
   private final List<Read> reads = new ArrayList<>();
@@ -95,6 +100,7 @@ final class ReadSet {
 
   private static Read createRead(PublishedTable table, String rowHash, ProbeSql sql) {
     return new Read(
+        sql.probe(),
         "SELECT " + rowHash + " AS row_hash FROM " + table.fromSql() + sql.clauses(),
         sql.parameters());
   }
@@ -146,8 +152,14 @@ final class ReadSet {
       List<Read> distinctReads = List.copyOf(readsByStatement.values());
       if (distinctReads.size() <= MAX_GROUP_BRANCHES) {
         commonReads.addAll(distinctReads);
-      } else {
-        Read covering = mergeReads(entry.getKey(), entry.getValue(), distinctReads, factory);
+        continue;
+      }
+      int mergeSize =
+          Math.max(MAX_GROUP_BRANCHES, Math.ceilDiv(distinctReads.size(), MAX_GROUP_BRANCHES));
+      for (int start = 0; start < distinctReads.size(); start += mergeSize) {
+        List<Read> mergedReads =
+            distinctReads.subList(start, Math.min(start + mergeSize, distinctReads.size()));
+        Read covering = mergeReads(entry.getKey(), entry.getValue(), mergedReads, factory);
         if (covering == null) {
           return false;
         }
@@ -173,7 +185,7 @@ final class ReadSet {
     Probe probe =
         group.hasKeys()
             ? new Probe(Probe.Kind.KEYS, group.probeColumn(), distinctKeys)
-            : Probe.SCAN;
+            : planCoveringProbe(table, group.probeColumn(), distinctReads);
     BitSet columns = (BitSet) source.columns().clone();
     columns.set(group.probeColumn());
     Read covering =
@@ -198,6 +210,14 @@ final class ReadSet {
       }
     }
     return covering;
+  }
+
+  /** Returns a scan only where no index serves, since any write changes a scan's checksum. */
+  private static Probe planCoveringProbe(PublishedTable table, int column, List<Read> reads) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    reads.forEach(read -> parts.addAll(read.probe.listParts()));
+    Probe union = new Probe(Probe.Kind.UNION, column, parts);
+    return parts.size() <= MAX_COVERING_RANGES && union.usesIndex(table) ? union : Probe.SCAN;
   }
 
   private static boolean hasChecksums(List<Read> reads, StatementFactory factory)
