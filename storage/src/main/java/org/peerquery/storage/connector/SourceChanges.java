@@ -41,8 +41,8 @@ public record SourceChanges(
 
   /**
    * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
-   * UNION} or a list of column names, so that it can have the name of another column. A table
-   * that gains or loses its last column moves those of the next table in a join.
+   * UNION} or a list of column names, so that it can have the name of another column. A table that
+   * gains or loses its last column moves those of the next table in a join.
    */
   public boolean hasMisalignedWildcard(WidthProbe probe) throws SQLException {
     Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
@@ -65,7 +65,8 @@ public record SourceChanges(
             resizedSources.add(source);
           }
         });
-    if ((shiftedSources.isEmpty() && resizedSources.size() < 2) || !probe.compilesWithExtraColumns(List.of())) {
+    if ((shiftedSources.isEmpty() && resizedSources.size() < 2)
+        || !probe.compilesWithExtraColumns(List.of())) {
       return false;
     }
     List<String> positionalSources = new ArrayList<>();
