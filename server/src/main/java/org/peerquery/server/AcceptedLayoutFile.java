@@ -24,9 +24,9 @@ import org.peerquery.security.Secrets;
 import org.peerquery.storage.catalog.AcceptedLayout;
 
 /**
- * Stores an {@link AcceptedLayout} as {@code {"TABLE": {"columns": [...], "view": "SQL"}}}. A
- * view can also have {@code "sources": {"TABLE": [...]}}. It is streamed, since loading the
- * object mapper would delay each start by over 100 ms.
+ * Stores an {@link AcceptedLayout} as {@code {"TABLE": {"columns": [...], "view": "SQL"}}}. A view
+ * can also have {@code "sources": {"TABLE": [...]}}. It is streamed, since loading the object
+ * mapper would delay each start by over 100 ms.
  */
 record AcceptedLayoutFile(Path path) {
   private static final JsonFactory JSON = new JsonFactory();

@@ -624,6 +624,8 @@ class PostgresServerTest {
           'a' || '05'::int; a5
           'a' || 2 * 3; a6
           1 + 2 || 'a'; 3a
+          'a' OPERATOR(pg_catalog.||) 2 * 3; a6
+          true OPERATOR(||) 'a'; truea
           -(1) + 2 * 3 || 'a' || 1 + 8 / 2; 5a5
           'a' || -1 + CASE WHEN true THEN 2 + 1 END * '2'::int || 'b'; a5b
           CASE WHEN 'a' || 1 + 1 = 'a2' THEN (2) * 2 || 'b' END; 4b
@@ -650,6 +652,18 @@ class PostgresServerTest {
   @Test
   void booleanCastToTextIsAWord() throws SQLException {
     assertThat(readCell("SELECT (1 < 2)::text")).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail("the translator gives OPERATOR(+) the precedence of SQLite's +")
+  void qualifiedArithmeticOperatorHasThePrecedenceOfConcatenation() throws SQLException {
+    assertThat(readCell("SELECT 1 OPERATOR(pg_catalog.+) 2 || 'b'")).isEqualTo("3b");
+  }
+
+  @Test
+  @ExpectedToFail("the translator represents a regclass by its OID")
+  void regclassCastToTextIsTheTableName() throws SQLException {
+    assertThat(readCell("SELECT 'letter'::regclass::text")).isEqualTo("letter");
   }
 
   @Test

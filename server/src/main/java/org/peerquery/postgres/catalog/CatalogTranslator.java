@@ -2,6 +2,7 @@ package org.peerquery.postgres.catalog;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,12 +64,25 @@ final class CatalogTranslator {
     return new CatalogTranslator(tokens, functionNames).translateRange(0, tokens.tokens().size());
   }
 
-  /** Removes each {@code pg_catalog.}, which is on every search path. */
+  /**
+   * Removes each {@code pg_catalog.}, which is on every search path, and the {@code OPERATOR()}
+   * around {@code ||}, which has the same precedence without it.
+   */
   static TokenList removeQualifiers(TokenList tokens) {
+    TokenList unqualified =
+        removeTokens(tokens, index -> isQualifier(tokens, index) || isQualifier(tokens, index - 1));
+    return removeTokens(
+        unqualified,
+        index ->
+            IntStream.of(index, index - 1, index - 3)
+                .anyMatch(start -> unqualified.hasKeywords(start, "operator", "(", "||", ")")));
+  }
+
+  private static TokenList removeTokens(TokenList tokens, IntPredicate isRemoved) {
     return new TokenList(
         tokens.sql(),
         IntStream.range(0, tokens.tokens().size())
-            .filter(index -> !isQualifier(tokens, index) && !isQualifier(tokens, index - 1))
+            .filter(isRemoved.negate())
             .mapToObj(tokens::getToken)
             .toList());
   }
