@@ -265,17 +265,20 @@ class ServerSnapshotTest extends ServerEngineFixture {
         .isTrue();
   }
 
-  @Test
-  void manyRangeReadsAreInvalidatedOnlyByTheirOwnRows() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"indexed_ranges, INTEGER PRIMARY KEY", "unindexed_ranges, INTEGER"})
+  void manyRangeReadsAreInvalidatedOnlyByTheirOwnRows(String database, String keyType)
+      throws Exception {
     assumeFalse(isPostgres());
     String sql =
-        "CREATE TABLE letter (id INTEGER PRIMARY KEY, revision INTEGER) ENGINE = MyISAM; INSERT INTO letter VALUES "
+        "CREATE TABLE letter (id %s, revision INTEGER) ENGINE = MyISAM; INSERT INTO letter VALUES "
+                .formatted(keyType)
             + IntStream.range(0, LOOKUP_COUNT)
                 .mapToObj(key -> "(" + key + ", 0)")
                 .collect(Collectors.joining(", "));
-    Catalog catalog = createCatalog("ranges", sql, "tables: all");
-    assertThat(areEvenRangesValid(catalog, "ranges", 1001)).isTrue();
-    assertThat(areEvenRangesValid(catalog, "ranges", 1000)).isFalse();
+    Catalog catalog = createCatalog(database, sql, "tables: all");
+    assertThat(areEvenRangesValid(catalog, database, 1001)).isTrue();
+    assertThat(areEvenRangesValid(catalog, database, 1000)).isFalse();
   }
 
   /** Reads each even key as a range, and validates while the row {@code changedKey} is updated. */

@@ -185,7 +185,7 @@ final class ReadSet {
     Probe probe =
         group.hasKeys()
             ? new Probe(Probe.Kind.KEYS, group.probeColumn(), distinctKeys)
-            : planCoveringProbe(table, group.probeColumn(), distinctReads);
+            : planCoveringProbe(group.probeColumn(), distinctReads);
     BitSet columns = (BitSet) source.columns().clone();
     columns.set(group.probeColumn());
     Read covering =
@@ -212,12 +212,14 @@ final class ReadSet {
     return covering;
   }
 
-  /** Returns a scan only where no index serves, since any write changes a scan's checksum. */
-  private static Probe planCoveringProbe(PublishedTable table, int column, List<Read> reads) {
+  /** Unites ranges and prefixes, since any write to the table changes a scan's checksum. */
+  private static Probe planCoveringProbe(int column, List<Read> reads) {
     List<@Nullable Object> parts = new ArrayList<>();
     reads.forEach(read -> parts.addAll(read.probe.listParts()));
     Probe union = new Probe(Probe.Kind.UNION, column, parts);
-    return parts.size() <= MAX_COVERING_RANGES && union.usesIndex(table) ? union : Probe.SCAN;
+    return parts.size() <= MAX_COVERING_RANGES && union.findRequiredUse() != null
+        ? union
+        : Probe.SCAN;
   }
 
   private static boolean hasChecksums(List<Read> reads, StatementFactory factory)
