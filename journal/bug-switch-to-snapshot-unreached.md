@@ -9,7 +9,7 @@
 **Fix.** A live member records that in `publish.state`, and the next start opens the database at once. An empty state directory
 still opens nothing.
 
-**Test.** `PublisherTest.formerLiveMemberServesItsDatabaseBeforeItReachesTheVoters` failed before. The checker's run was not
+**Test.** `PublisherTest.formerLiveMemberOpensItsDatabaseBeforeItReachesTheVoters` failed before. The checker's run was not
 repeated.
 
 **Cost.** Live members have a `publish.state`. A member that upgrades and switches in one restart lacks it.

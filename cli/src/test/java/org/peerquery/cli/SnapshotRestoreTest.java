@@ -15,6 +15,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The snapshot member gotha and the sole voter bonn, after a restore of either. */
 class SnapshotRestoreTest {
@@ -134,6 +137,89 @@ class SnapshotRestoreTest {
     assertThat(network.readLog("bonn")).doesNotContain(SUSPENSION);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveBackupAnswersNoQueryAfterARecovery(boolean hasPublishLog) throws IOException {
+    backUpLiveMember(hasPublishLog);
+    backUpState("bonn");
+    switchToSnapshots();
+    swapState("gotha");
+    recoverVoter(1);
+
+    network.startPeer("gotha");
+    assertSuspension();
+    checkSuccess(network.callPeer("gotha", "peer publish"));
+    waitUntil("gotha has published", this::hasGothaRow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveBackupThatJoinsAgainPublishesOnlyOnCommand(boolean hasPublishLog) throws IOException {
+    backUpLiveMember(hasPublishLog);
+    switchToSnapshots();
+    swapState("gotha");
+    checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+    joinPeer("gotha");
+    assertSuspension();
+  }
+
+  @Test
+  @ExpectedToFail("a state directory that has never run looks like that of a new member")
+  void backupFromBeforeTheFirstStartThatJoinsAgainPublishesOnlyOnCommand() throws IOException {
+    network.createCatalog("gotha");
+    writeConfig("gotha", "tables: [item]\npublish: snapshot");
+    checkSuccess(
+        network.createState(
+            "gotha", "join " + network.invitePeer("bonn", "gotha") + " --host 127.0.0.1"));
+    copyState("gotha");
+    startPeer("gotha");
+    network.linkPeers("bonn", "gotha");
+    swapState("gotha");
+    checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+    joinPeer("gotha");
+    assertSuspension();
+  }
+
+  @Test
+  void successorThatRanLiveSwitchesWithoutACommandAfterARecovery() throws IOException {
+    backUpState("bonn");
+    recoverVoter(1);
+    addSnapshotMember();
+    network.killPeer("gotha");
+    checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+    Files.move(network.resolveFile("gotha", "state"), network.resolveFile("gotha", "former"));
+    writeConfig("gotha", "tables: [item]");
+    joinPeer("gotha");
+    network.waitUntilReady("gotha");
+    waitUntil(
+        "gotha has read its manifest",
+        () -> Files.exists(network.resolveFile("gotha", "state/publish.state")));
+
+    switchToSnapshots();
+    assertThat(network.readLog("gotha")).doesNotContain(SUSPENSION);
+  }
+
+  /** Release 0.2.0 wrote no publish.state at a live member. */
+  private void backUpLiveMember(boolean hasPublishLog) throws IOException {
+    network.createCatalog("gotha");
+    joinPeer("gotha");
+    network.waitUntilReady("gotha");
+    network.linkPeers("bonn", "gotha");
+    waitUntil(
+        "gotha has read its manifest",
+        () -> Files.exists(network.resolveFile("gotha", "state/publish.state")));
+    backUpState("gotha");
+    if (!hasPublishLog) {
+      Files.delete(network.resolveFile("gotha", "backup/publish.state"));
+    }
+  }
+
+  private void switchToSnapshots() throws IOException {
+    network.killPeer("gotha");
+    writeConfig("gotha", "tables: [item]\npublish: snapshot");
+    startPeer("gotha");
+  }
+
   @Test
   void newViewWithdrawsTheTableWhoseNameDiffersInCase() throws IOException {
     addSnapshotMember();
@@ -154,8 +240,11 @@ class SnapshotRestoreTest {
 
   private void assertSuspension() throws IOException {
     waitUntil(
-        "gotha has published or suspended its refresh",
-        () -> hasGothaRow() || network.readLog("gotha").contains(SUSPENSION));
+        "gotha suspends its refresh",
+        () -> {
+          assertThat(hasGothaRow()).isFalse();
+          return network.readLog("gotha").contains(SUSPENSION);
+        });
     assertThat(hasGothaRow()).isFalse();
   }
 
@@ -195,6 +284,11 @@ class SnapshotRestoreTest {
 
   private void backUpState(String peer) throws IOException {
     network.killPeer(peer);
+    copyState(peer);
+    startPeer(peer);
+  }
+
+  private void copyState(String peer) throws IOException {
     Path state = network.resolveFile(peer, "state");
     try (Stream<Path> files = Files.walk(state)) {
       for (Path file : files.toList()) {
@@ -204,7 +298,6 @@ class SnapshotRestoreTest {
             StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
-    startPeer(peer);
   }
 
   /** Stops {@code peer}, and exchanges its state directory with its backup. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     snapshot until its owner publishes again
  * @param viewHashes for each table of the layout, the hash of its view's SQL, or 0; empty if
  *     unknown
- * @param replacedRequestId after a leave, the request id of the member's last publish; 0 if there
- *     was none, or it is unknown or was suspended
+ * @param replacedRequestId after a leave, the request id of the member's last publish, or {@link
+ *     #NEVER_PUBLISHED}; 0 if it is unknown or was suspended
  */
 public record Manifest(
     String member,
@@ -31,6 +31,9 @@ public record Manifest(
     boolean isSuspended,
     List<Integer> viewHashes,
     long replacedRequestId) {
+
+  /** Even, unlike each request id. */
+  public static final long NEVER_PUBLISHED = 2;
 
   public Manifest {
     viewHashes = List.copyOf(viewHashes);
@@ -65,10 +68,11 @@ public record Manifest(
 
   /** Creates the draft that records the leave of {@code member}, and replaces {@code last}. */
   public static Manifest createForLeave(String member, @Nullable Manifest last) {
-    long replacedRequestId =
-        last == null || last.isSuspended
-            ? 0
-            : last.requestId == 0 ? last.replacedRequestId : last.requestId;
+    long replacedRequestId = NEVER_PUBLISHED;
+    if (last != null) {
+      replacedRequestId =
+          last.isSuspended ? 0 : last.requestId == 0 ? last.replacedRequestId : last.requestId;
+    }
     return new Manifest(
         member, 0, 0, 0, 0, 0, 0, MirrorSet.NONE, false, List.of(), replacedRequestId);
   }

@@ -1,6 +1,8 @@
 package org.peerquery.publish;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,6 +20,9 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
   private final Supplier<DatabaseEvaluator> factory;
   private volatile @Nullable DatabaseEvaluator evaluator;
   private volatile BooleanSupplier isMember = () -> true;
+  private Supplier<CompletableFuture<Boolean>> admissionCheck =
+      () -> CompletableFuture.completedFuture(true);
+  private volatile @Nullable CompletableFuture<Boolean> admission;
 
   public LiveEvaluator(Supplier<DatabaseEvaluator> factory) {
     this.factory = factory;
@@ -31,6 +36,14 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
     isMember = check;
   }
 
+  /**
+   * Makes subqueries wait for the result of {@code check}, and fails them unless that is true. The
+   * next subquery repeats a check that has failed. Call it before the first subquery.
+   */
+  void setAdmissionCheck(Supplier<CompletableFuture<Boolean>> check) {
+    admissionCheck = check;
+  }
+
   public synchronized DatabaseEvaluator openDatabase() {
     DatabaseEvaluator current = evaluator;
     if (current == null) {
@@ -42,8 +55,18 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
-    DatabaseEvaluator current = evaluator;
-    if (current != null && isMember.getAsBoolean()) {
+    CompletableFuture<Boolean> check = requestAdmission();
+    if (check.isDone()) {
+      runBatch(check, tasks, listener);
+    } else {
+      var _ = check.whenComplete((_, _) -> runBatch(check, tasks, listener));
+    }
+  }
+
+  private void runBatch(
+      CompletableFuture<Boolean> check, List<Task> tasks, Consumer<List<Completion>> listener) {
+    DatabaseEvaluator current = findEvaluator(check);
+    if (current != null) {
       current.submitBatch(tasks, listener);
     } else {
       listener.accept(Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
@@ -52,12 +75,28 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
 
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
-    DatabaseEvaluator current = evaluator;
-    if (current != null && isMember.getAsBoolean()) {
+    DatabaseEvaluator current = findEvaluator(requestAdmission());
+    if (current != null) {
       current.findCurrentSummary(listener);
     } else {
       listener.accept(null);
     }
+  }
+
+  /** Concurrent callers may each start a check, which is harmless. */
+  private CompletableFuture<Boolean> requestAdmission() {
+    CompletableFuture<Boolean> current = admission;
+    if (current == null || current.isCompletedExceptionally()) {
+      current = admissionCheck.get();
+      admission = current;
+    }
+    return current;
+  }
+
+  /** Returns null unless {@code check} has admitted subqueries, and the database is open. */
+  private @Nullable DatabaseEvaluator findEvaluator(CompletableFuture<Boolean> check) {
+    boolean isAdmitted = check.state() == Future.State.SUCCESS && check.resultNow();
+    return isAdmitted && isMember.getAsBoolean() ? evaluator : null;
   }
 
   /** Fails all subqueries until the next {@link #openDatabase}. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The publishes that this state directory has sent, as far as their manifest is the current one or
  * can still become it. A disk that lacks the current manifest's request was restored or replaced.
- * Used by one thread.
+ * Used by one thread, except for {@link #hasRunBeforeRecovery}.
  */
 final class PublishLog {
   /** Decided requests are kept too, since {@code peer recover} can return to their manifests. */
@@ -29,7 +29,12 @@ final class PublishLog {
   private final SnapshotProto.PublishLog.Views views;
   private boolean isStored;
   private boolean hasCommittedSnapshot;
-  private long liveRecoveryCount;
+  private volatile long liveRecoveryCount;
+  private long seenLeaveVersion;
+
+  /** Whether no process has used this state directory before, until the first manifest is read. */
+  private volatile boolean isNew;
+
   private List<SnapshotProto.PublishLog.Request> requests = List.of();
 
   /** A damaged file reads as empty, which suspends the refresh as a lost disk does. */
@@ -37,7 +42,8 @@ final class PublishLog {
     this.views = views;
     this.file = file;
     this.configHash = configHash;
-    if (Files.exists(file)) {
+    isNew = !Files.exists(file);
+    if (!isNew) {
       try {
         for (byte[] record :
             RecordFile.decodeFile(Files.readAllBytes(file), file.toString()).records()) {
@@ -45,6 +51,7 @@ final class PublishLog {
           requests = stored.getRequestsList();
           hasCommittedSnapshot = stored.getHasCommittedSnapshot();
           liveRecoveryCount = stored.getLiveRecoveryCount();
+          seenLeaveVersion = stored.getSeenLeaveVersion();
         }
         isStored = true;
       } catch (PeerQueryException e) {
@@ -80,22 +87,31 @@ final class PublishLog {
     }
   }
 
+  /** Records that the state directory has been used. Release 0.2.0 wrote no log while live. */
+  void markUsed() {
+    isNew = false;
+  }
+
   /**
-   * Records that this member runs live at {@code dataVersion}. It writes once for each recovery.
+   * Records that this disk supplies the member's rows under {@code manifest} at {@code
+   * dataVersion}. It writes once for each recovery and each leave.
    */
-  void recordLiveVersion(long dataVersion) throws IOException {
-    if (dataVersion / Manifests.RECOVERY_GAP > liveRecoveryCount) {
-      liveRecoveryCount = dataVersion / Manifests.RECOVERY_GAP;
+  void recordActiveVersion(@Nullable Manifest manifest, long dataVersion) throws IOException {
+    long recoveryCount = dataVersion / Manifests.RECOVERY_GAP;
+    long leaveVersion = manifest != null && manifest.requestId() == 0 ? manifest.version() : 0;
+    if (recoveryCount > liveRecoveryCount || leaveVersion > seenLeaveVersion) {
+      liveRecoveryCount = Math.max(liveRecoveryCount, recoveryCount);
+      seenLeaveVersion = Math.max(seenLeaveVersion, leaveVersion);
       saveRequests(requests);
     }
   }
 
   /**
-   * Returns whether this disk last ran live, before a recovery that {@code version} shows. A
+   * Returns whether this disk was last active before a recovery that {@code version} shows. A
    * recovery raises both the version and the data version.
    */
-  boolean wasLiveBeforeRecovery(long version) {
-    return wasLive() && version / Manifests.RECOVERY_GAP > liveRecoveryCount;
+  boolean hasRunBeforeRecovery(long version) {
+    return !isNew && version / Manifests.RECOVERY_GAP > liveRecoveryCount;
   }
 
   /** Adds the views to the requests that an earlier release saved with the current peer.yaml. */
@@ -126,11 +142,15 @@ final class PublishLog {
     if (manifest == null) {
       return true;
     }
-    // The registry itself writes the manifest of a member that leaves, without a request. A disk
-    // without requests belongs to a new member under that name.
+    // The registry itself writes the manifest of a member that leaves, without a request. A used
+    // disk without requests is a backup from before the first publish, if there was one.
+    if (manifest.requestId() == 0 && requests.isEmpty()) {
+      return isNew
+          || manifest.replacedRequestId() == Manifest.NEVER_PUBLISHED
+          || seenLeaveVersion >= manifest.version();
+    }
     if (manifest.requestId() == 0) {
-      return requests.isEmpty()
-          || requests.getLast().getRequestId() == manifest.replacedRequestId()
+      return requests.getLast().getRequestId() == manifest.replacedRequestId()
           || hasPendingRequest(manifest.version());
     }
     return findRequest(manifest).isPresent()
@@ -204,14 +224,13 @@ final class PublishLog {
     byte[] record =
         SnapshotProto.PublishLog.newBuilder()
             .addAllRequests(saved)
-            .setHasCommittedSnapshot(hasCommittedSnapshot)
+            .setHasCommittedSnapshot(hasCommittedSnapshot && !saved.isEmpty())
             .setLiveRecoveryCount(liveRecoveryCount)
+            .setSeenLeaveVersion(seenLeaveVersion)
             .build()
             .toByteArray();
     DurableFiles.replaceFile(
-        file,
-        RecordFile.encodeFile(
-            saved.isEmpty() && liveRecoveryCount == 0 ? List.of() : List.of(record)));
+        file, RecordFile.encodeFile(record.length == 0 ? List.of() : List.of(record)));
     requests = saved;
     isStored = true;
   }

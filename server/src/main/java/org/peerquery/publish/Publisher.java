@@ -185,6 +185,9 @@ public final class Publisher implements AutoCloseable {
             logFile,
             Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())),
             WithdrawnTables.encodeViews(catalog.getConfig()));
+    if (!hasLostAcceptedLayout) {
+      log.markUsed();
+    }
     retention = new SnapshotRetention(store, SnapshotRetention.IDLE_MILLIS, RETENTION.toMillis());
     schedule =
         new RefreshSchedule(catalog.getConfig().publishing(), new Random(), System::nanoTime);
@@ -194,8 +197,20 @@ public final class Publisher implements AutoCloseable {
     }
     // Queries find this member live until its first manifest commits.
     if (publishesSnapshots && log.wasLive()) {
+      live.setAdmissionCheck(
+          () ->
+              registry
+                  .readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS))
+                  .thenApply(this::isStillLive));
       live.openDatabase();
     }
+  }
+
+  /** Queries also find a member live after a recovery or a second join, on what may be a backup. */
+  private boolean isStillLive(Manifests manifests) {
+    Manifest manifest = manifests.byMember().get(name);
+    return !log.hasRunBeforeRecovery(manifests.dataVersion())
+        && (manifest == null || manifest.requestId() != 0);
   }
 
   /**
@@ -203,7 +218,7 @@ public final class Publisher implements AutoCloseable {
    * Call it before the first subquery, with the version of the stored member directory.
    */
   public void closeDatabaseAfterRecovery(long directoryVersion) {
-    if (publishesSnapshots && log.wasLiveBeforeRecovery(directoryVersion)) {
+    if (publishesSnapshots && log.hasRunBeforeRecovery(directoryVersion)) {
       live.close();
     }
   }
@@ -398,22 +413,26 @@ public final class Publisher implements AutoCloseable {
   private boolean isSwitchLost(@Nullable Manifest manifest) {
     long dataVersion = registry.getLocalManifests().dataVersion();
     return publishesSnapshots
-        && (log.hasCommittedSnapshot() || log.wasLiveBeforeRecovery(dataVersion))
+        && (log.hasCommittedSnapshot() || log.hasRunBeforeRecovery(dataVersion))
         && (manifest == null || (!manifest.hasSnapshot() && manifest.requestId() != 0))
         && dataVersion >= Manifests.RECOVERY_GAP;
   }
 
   private void recordMode(@Nullable Manifest manifest) {
+    // Read first, so that a recovery which arrives during the checks is not recorded unchecked.
+    long dataVersion = registry.getLocalManifests().dataVersion();
     try {
       if (!isSwitchLost(manifest)) {
-        log.recordCommittedSnapshot(manifest != null && manifest.hasSnapshot());
-      }
-      if (!publishesSnapshots && (manifest == null || !manifest.hasSnapshot())) {
-        log.recordLiveVersion(registry.getLocalManifests().dataVersion());
+        boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
+        log.recordCommittedSnapshot(hasSnapshot);
+        if ((!publishesSnapshots && !hasSnapshot) || findSuspension(manifest) == null) {
+          log.recordActiveVersion(manifest, dataVersion);
+        }
       }
     } catch (IOException e) {
       LOGGER.warn("Updating the record of publishes failed: {}", e.toString());
     }
+    log.markUsed();
   }
 
   /** Returns why only a command may replace {@code manifest}, or null if a refresh may. */

@@ -86,6 +86,24 @@ final class PublishLogTest {
     assertThat(log.knowsManifest(laterLeave)).isTrue();
   }
 
+  @Test
+  void usedDiskWithoutRequestsKnowsALeaveOnlyIfNothingWasPublishedOrItHasRunSince()
+      throws IOException {
+    Path file = directory.resolve("publish.state");
+    new PublishLog(file, 1, NO_VIEWS).recordLiveMode();
+    PublishLog log = new PublishLog(file, 1, NO_VIEWS);
+    Manifest leave = createLeave(createManifest(11, 1));
+    Manifest unknownLeave = Manifest.createWithoutSnapshot("weimar", 0).assignVersion(2, false);
+    assertThat(List.of(leave, unknownLeave)).noneMatch(log::knowsManifest);
+    assertThat(log.knowsManifest(Manifest.createForLeave("weimar", null).assignVersion(2, false)))
+        .isTrue();
+
+    log.recordActiveVersion(leave, 2);
+    PublishLog reopened = new PublishLog(file, 1, NO_VIEWS);
+    assertThat(reopened.knowsManifest(leave)).isTrue();
+    assertThat(reopened.knowsManifest(createLeave(createManifest(12, 3)))).isFalse();
+  }
+
   private static Manifest createLeave(Manifest last) {
     return Manifest.createForLeave("weimar", last).assignVersion(last.version() + 1, false);
   }

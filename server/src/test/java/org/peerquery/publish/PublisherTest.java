@@ -45,7 +45,7 @@ final class PublisherTest {
   private final Set<String> registryCalls = ConcurrentHashMap.newKeySet();
 
   @Test
-  void formerLiveMemberServesItsDatabaseBeforeItReachesTheVoters() throws Exception {
+  void formerLiveMemberOpensItsDatabaseBeforeItReachesTheVoters() throws Exception {
     Catalog liveCatalog =
         SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");
     Catalog snapshotCatalog =
