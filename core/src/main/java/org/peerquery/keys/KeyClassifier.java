@@ -136,14 +136,22 @@ public final class KeyClassifier {
 
   /**
    * Returns whether two rules make the key from the same shared columns, and write other columns of
-   * any of their rows, but none in common.
+   * joined rows, but none of those in common. They can share columns of the key's rows only if each
+   * use writes its own table, since rules for one table are alternatives.
    */
   private boolean linksDisjointColumns(List<KeyUse> group) {
+    boolean writesDistinctTables =
+        group.stream().map(use -> use.rule().targetTableIndex()).distinct().count() == group.size();
     return hasColumnPair(
         group,
         true,
-        (columns, others) ->
-            !columns.isEmpty() && !others.isEmpty() && Collections.disjoint(columns, others));
+        (columns, others) -> {
+          List<KeyUse.RowColumn> joinedColumns =
+              columns.stream().filter(column -> column.keyRowIndex() < 0).toList();
+          return !joinedColumns.isEmpty()
+              && others.stream().anyMatch(column -> column.keyRowIndex() < 0)
+              && Collections.disjoint(writesDistinctTables ? joinedColumns : columns, others);
+        });
   }
 
   /** Tests the written columns of each two uses whose filters admit the same rows of the key. */

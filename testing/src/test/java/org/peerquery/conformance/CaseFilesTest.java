@@ -76,6 +76,13 @@ final class CaseFilesTest {
             Path.of("testing/cases/open/key_undeclared_renamed_under_network_scope.json")));
   }
 
+  @Test
+  @ExpectedToFail("rules that write the same joined column do not count as a split of the row")
+  void keyByRowKeepsRolesOfOneJoinedTableApart() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_by_row_between_roles.json")));
+  }
+
   private void assertCompleteRows(CaseFile caseFile) {
     try (LocalNetwork network =
         new LocalNetwork(caseFile.writeNetwork(scratchDirectory.resolve(caseFile.name())))) {
