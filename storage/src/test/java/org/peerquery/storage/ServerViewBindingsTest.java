@@ -120,6 +120,51 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
+  void addedColumnWithholdsNoCountOfRows() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "row_count",
+            """
+            counted: SELECT g.id, count(l.*) AS n FROM gift g LEFT JOIN loan l USING (id) GROUP BY g.id
+            filtered: SELECT g.id FROM gift g JOIN loan "L" USING (id) GROUP BY g.id HAVING COUNT( "L".* ) > 0
+            mixed: SELECT count(l.*) AS n, count(DISTINCT l.*) AS d, jsonb_agg(l.*) AS data FROM loan l
+            outer_count: SELECT (SELECT count(l.*)) AS n, (SELECT jsonb_agg(l.*)) AS data FROM loan l
+            """);
+    server.executeSql("row_count", "ALTER TABLE loan ADD donor TEXT DEFAULT 'private'");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .contains("counted.id", "counted.n", "filtered.id", "mixed.n")
+        .doesNotContain("mixed.d", "mixed.data", "outer_count.data");
+  }
+
+  @Test
+  @ExpectedToFail("a plan that has a row value is compared as a whole")
+  void addedColumnWithholdsNoViewThatOutputsNoneOfItsRow() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "unread_row",
+            """
+            counted: SELECT count(l) AS n FROM loan l
+            other_row: WITH c AS (SELECT * FROM loan) SELECT to_jsonb(g) AS data FROM c a JOIN c b USING (id) JOIN gift g USING (id)
+            """);
+    server.executeSql("unread_row", "ALTER TABLE loan ADD donor TEXT");
+    assertThat(listColumns(catalog.refreshLayout())).contains("counted.n", "other_row.data");
+  }
+
+  @Test
+  @ExpectedToFail("without a plan, any wildcard of a view with a UNION counts as positional")
+  void droppedColumnWithholdsNoUnionOfListedColumns() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "listed_union",
+            "v: SELECT * FROM (SELECT id, remark FROM loan GROUP BY id UNION SELECT id, note FROM gift) AS u");
+    server.executeSql("listed_union", "ALTER TABLE loan DROP title");
+    assertThat(listColumns(catalog.refreshLayout())).containsExactly("v.id", "v.remark");
+  }
+
+  @Test
   @ExpectedToFail("the sources of a stored view on a server are not recorded")
   void wholeRowValueOfAStoredViewHasNoNewColumn() throws Exception {
     assumeTrue(isPostgres());

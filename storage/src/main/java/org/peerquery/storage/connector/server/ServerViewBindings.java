@@ -36,6 +36,8 @@ final class ServerViewBindings {
   private static final int MAX_EXTRA_COLUMNS = 100;
   private static final Pattern ROW_VALUE = Pattern.compile("\\.\\*|\\bROW\\(");
   private static final Pattern TABLE_ROW_VALUE = Pattern.compile("\\.\\*");
+  private static final Pattern ROW_COUNT =
+      Pattern.compile("(?iU)(?<![\\w$.])count\\s*\\(\\s*(\\w+|\"[^\"]+\")\\.\\*\\s*\\)");
   private static final Pattern NATURAL_JOIN = Pattern.compile("(?i)\\bNATURAL\\b");
   private static final Pattern SET_OPERATOR = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
   private static final Pattern WILDCARD = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\bTABLE\\b");
@@ -86,7 +88,7 @@ final class ServerViewBindings {
                     containsPattern(NATURAL_JOIN)
                         || containsPattern(Dialect.compileNamePattern(List.of(change.column()))))
             .toList();
-    Set<String> rebound = findWidenedRowValues(sourceChanges.listChanges());
+    Set<String> rebound = replaceRowCounts().findWidenedRowValues(sourceChanges.listChanges());
     if (changes.isEmpty()) {
       return rebound;
     }
@@ -106,6 +108,21 @@ final class ServerViewBindings {
     return undecidedChanges.stream().anyMatch(this::hasUnqualifiedUse)
         ? Set.copyOf(StoredTables.listColumnNames(view))
         : rebound;
+  }
+
+  /**
+   * Returns the bindings of the view with {@code count(*)} for each {@code count(t.*)}, which has a
+   * row value in its plan but reads no column.
+   */
+  private ServerViewBindings replaceRowCounts() throws SQLException {
+    String fromSql = ROW_COUNT.matcher(view.fromSql()).replaceAll("count(*)");
+    if (fromSql.equals(view.fromSql()) || explainQuery("SELECT * FROM " + fromSql) == null) {
+      return this;
+    }
+    StoredTable rewrittenView =
+        new StoredTable(
+            view.name(), true, fromSql, view.columns(), List.of(), List.of(), view.signature());
+    return new ServerViewBindings(connection, dialect, rewrittenView, sources);
   }
 
   /** Returns the columns that read an added column in a row value, such as {@code to_jsonb(t)}. */
