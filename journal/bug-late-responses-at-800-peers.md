@@ -33,4 +33,5 @@ The rest concerns live members.
 - **Cost of other fixes:** `8a075fa6` needs 2 to 9 ms more CPU time a query than 0.2.0, and `2d7b8694` needed 1 to 7 ms more in its own comparison. [The timer for stalls](bug-later-data-hides-socket-wait.md) takes
   about 2 ms a second in each peer, which would be 4 ms a query here. Whether it causes the higher count of late responses since `2d7b8694` is unknown.
 - **Script:** `deadlines/known_k4_k5_cold_start_answers_late.py` passes on an idle machine. Beside other work, one of its three rounds had 7 late responses of 3,200, the longest 2,513 ms.
-- **Test:** None; it needs a saturated machine. Snapshot members and an overload of the project's own generator have not been run since 0.2.0.
+- **Test:** None; it needs a saturated machine.
+- **The project's own generator:** One [overloaded run](../docs/performance.md#overload) of `35b7f5bd` had one late response of 47,929, by 18 ms beyond the 250. It had no packet capture.
