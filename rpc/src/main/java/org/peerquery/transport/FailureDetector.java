@@ -118,7 +118,7 @@ final class FailureDetector {
     private long startNanos = System.nanoTime();
     private long silentMillis;
     private long roundTripMillis;
-    private long handshakeLimitMillis = Long.MAX_VALUE;
+    private @Nullable Long gatewayRoundTripMillis;
     private boolean isCold = true;
     private boolean isEstablished;
     private boolean isActive;
@@ -163,8 +163,7 @@ final class FailureDetector {
      * then probably paused, so callers wait only briefly for this attempt through another gateway.
      */
     void recordGatewayReply(long gatewayRoundTripMillis) {
-      handshakeLimitMillis =
-          FLAPPING_LIMIT_MILLIS + TUNNEL_ROUND_TRIP_COUNT * gatewayRoundTripMillis;
+      this.gatewayRoundTripMillis = gatewayRoundTripMillis;
     }
 
     void recordEstablishment() {
@@ -214,7 +213,9 @@ final class FailureDetector {
                   : roundTripMillis);
       if (silentMillis >= limitMillis
           || (!isEstablished
-              && silentMillis - sharedAllowance.getMillis() >= handshakeLimitMillis)) {
+              && gatewayRoundTripMillis != null
+              && silentMillis - sharedAllowance.getMillis()
+                  >= FLAPPING_LIMIT_MILLIS + TUNNEL_ROUND_TRIP_COUNT * gatewayRoundTripMillis)) {
         isSuspected = true;
         suspectedMillis = 0;
         connection.handleSilence(describeSilence());
@@ -223,7 +224,13 @@ final class FailureDetector {
     }
 
     private String describeSilence() {
-      return "it was silent for " + silentMillis + " ms";
+      String description = "it was silent for " + silentMillis + " ms";
+      return isEstablished || gatewayRoundTripMillis == null
+          ? description
+          : description
+              + ", behind a gateway with a round trip of "
+              + gatewayRoundTripMillis
+              + " ms";
     }
   }
 }

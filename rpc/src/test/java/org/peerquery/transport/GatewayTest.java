@@ -2,6 +2,7 @@ package org.peerquery.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.peerquery.Polling.waitUntil;
 
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,9 +55,19 @@ class GatewayTest {
     sendRequest(voter, "gotha", ECHO, PAYLOAD).join();
     gotha.pauseEventLoop();
     sendRequest(voter, "gotha", WATCHED_ECHO, PAYLOAD).exceptionally(_ -> PAYLOAD).join();
-    // The message counts the failure detector's checks, so a slow machine does not raise it.
-    assertThatThrownBy(sendRequest(voter, "gotha", WATCHED_ECHO, PAYLOAD)::join)
-        .hasMessageMatching(".*silent( for \\d{3} ms)?");
+    String message =
+        catchThrowable(sendRequest(voter, "gotha", WATCHED_ECHO, PAYLOAD)::join).getMessage();
+    // The attempt can have ended before this request, which then fails at once.
+    if (!message.endsWith("it is silent")) {
+      // The silence counts the failure detector's checks, so a slow machine does not raise it.
+      // Without epoll, it does raise the measured round trip, of which a tunnel may take 12.
+      Matcher matcher =
+          Pattern.compile("silent for (\\d+) ms.* round trip of (\\d+) ms").matcher(message);
+      assertThat(matcher.find()).as(message).isTrue();
+      assertThat(Long.parseLong(matcher.group(1)) - 12 * Long.parseLong(matcher.group(2)))
+          .as(message)
+          .isLessThan(1_000);
+    }
   }
 
   @Test
