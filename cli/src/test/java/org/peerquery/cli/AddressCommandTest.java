@@ -5,6 +5,7 @@ import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandNetwork.checkSuccess;
 import static org.peerquery.cli.CommandNetwork.listTitles;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -124,10 +126,24 @@ class AddressCommandTest {
   }
 
   @Test
-  @ExpectedToFail("the coverage lists the peers of the graph, which have saved a layout")
-  void answerListsAMemberThatHasJoinedAndNotStarted() throws IOException {
+  void answerListsThePeersOfItsVersionBeforeAndAfterAFirstStart() throws IOException {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
-    assertThat(network.queryTitles("bonn", 1800).toString()).contains("gotha");
+    assertAnswerListsPeers("bonn");
+    network.startPeer("gotha");
+    network.waitUntilReady("gotha");
+    assertAnswerListsPeers("bonn", "gotha");
+  }
+
+  private void assertAnswerListsPeers(String... expectedPeers) throws IOException {
+    JsonNode answer = network.queryTitles("bonn", 1800);
+    List<String> listedPeers = new ArrayList<>(answer.path("covered").findValuesAsText("peer"));
+    listedPeers.addAll(answer.path("unreached").findValuesAsText("peer"));
+    for (JsonNode group : answer.path("excluded")) {
+      group.path("peers").forEach(peer -> listedPeers.add(peer.asText()));
+    }
+    assertThat(listedPeers).containsExactlyInAnyOrder(expectedPeers);
+    JsonNode listing = network.readNetwork("bonn", answer.path("version").asLong());
+    assertThat(listing.path("peers").findValuesAsText("name")).containsExactly(expectedPeers);
   }
 
   @Test

@@ -159,6 +159,10 @@ final class CommandNetwork implements AutoCloseable {
                 QUERY_TIMEOUT_MILLIS));
   }
 
+  JsonNode readNetwork(String peer, long version) throws IOException {
+    return getClient(peer).getJson("/v1/network?version=" + version);
+  }
+
   static List<String> listTitles(JsonNode answer) {
     return answer.path("rows").valueStream().map(row -> row.path(0).asText()).sorted().toList();
   }
