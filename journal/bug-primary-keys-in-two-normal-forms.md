@@ -1,9 +1,12 @@
-# Two primary keys that differ only in Unicode normal form merge (open)
+# Two primary keys that differ only in Unicode normal form merged
 
 - **Found by:** a model testing the connectors. 0.2.0 has it.
-- **How it showed:** A text primary key held `Müller_1` once composed and once decomposed. `COUNT(*)` was 1 for the two rows, and a join paired each letter with the other's sender.
-- **Cause:** Text is read in NFC, so the two keys are one value, but the layout still declares the column a primary key.
-- **Why it is open:** Two designs were considered, and neither was built.
-  - The join follows from the rule that both spellings are one value. Ending the key, as for `7` and `007`, would correct only the count. Keeping the rows apart needs keys that are not normalized, which would separate an umlaut from its other spelling in searches and in joins between members.
-  - A `Schema.KeyCheck` is SQL, and SQLite, MariaDB and MySQL have no function for NFC. So the peer would have to read every text primary key, at its start and after commits. A `KeyMonitor` could limit that to subqueries that meet a decomposed key, but a table of decomposed file names would still be scanned after each commit.
-- **Test:** `SqliteKeysTest.primaryKeyInTwoNormalFormsStaysUnique`, expected to fail. Script: `primary_keys_in_two_normal_forms_merge.py`.
+- **How it showed:** A text primary key held `Müller_1` once composed and once decomposed. `COUNT(*)` was 1 for the two rows.
+- **Cause:** Text is read in NFC, so the two keys are one value, but the layout still declared the column a primary key.
+- **Fix:** The table loses its key, as for `7` and `007`. Three of the engines have no SQL function for NFC, and a scan after each commit would time out. But one of two such keys is not in NFC.
+  So `NormalFormMonitor` collects those among the keys that a subquery or an export reads, and looks up their other spellings through the key's index, in the same snapshot.
+  A start does that for the first 10,000 rows, so that the key of a small table does not return with each restart. In a larger table it can return until its first reader meets the pair and gets `layout_changed`.
+- **Not changed:** Each of the two rows still joins the other's child rows. That follows from the rule that both spellings are one value, on which searches and joins between members rely.
+- **Test:** `SqliteKeysTest.primaryKeyInTwoNormalFormsStaysUnique` was expected to fail before. `primaryKeyEndsWithItsSecondNormalForm`, there and in `ServerSchemaTest`, has a later commit, and `SnapshotStoreTest.exportEndsAPrimaryKeyInTwoNormalForms` a publish.
+- **Script:** `normal_forms.py` counted 1 before and 2 after, on SQLite, PostgreSQL, MariaDB and a snapshot member. `primary_keys_in_two_normal_forms_merge.py` also expects separate joins, and so was not rerun.
+- **Cost:** With 200,000 decomposed keys on a loaded machine, `COUNT(*)` took 4.5 to 7.1 s against 2.2 to 2.8 s, in the second of two runs on each engine. Lookups of one row stayed under 100 ms. Keys in NFC cause no lookup. The sample at the start was not timed, and ends after 10 s.

@@ -2,6 +2,8 @@ package org.peerquery.storage.catalog;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Catalog {
   public static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long LOCK_TIMEOUT_MILLIS = 5000;
+  private static final long KEY_SAMPLE_TIMEOUT_MILLIS = 10_000;
 
   /** Reading withheld tables again takes at most one part in this many of the time. */
   private static final int RETRY_INTERVAL_FACTOR = 10;
@@ -68,6 +71,9 @@ public final class Catalog {
    */
   private final Map<List<String>, Long> stateIdsByKeyCheckSqls = new ConcurrentHashMap<>();
 
+  /** The {@code fromSql} of each table in which a {@link NormalFormMonitor} found a collision. */
+  private final Set<String> collidingTableSqls = ConcurrentHashMap.newKeySet();
+
   /** Whether a key check has failed since {@code schema} was built. */
   private volatile boolean hasFailedKeyCheck;
 
@@ -94,20 +100,24 @@ public final class Catalog {
    * DATABASE_ERROR}.
    */
   public static Catalog openCatalog(PeerConfig config) {
-    return new Catalog(
-        config,
-        readDatabase(
+    Catalog catalog =
+        new Catalog(
             config,
-            (session, digest) ->
-                new SchemaBuilder(
-                        config,
-                        session,
-                        new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true),
-                        Set.of(),
-                        error -> {
-                          throw error;
-                        })
-                    .buildSchema(digest)));
+            readDatabase(
+                config,
+                (session, digest) ->
+                    new SchemaBuilder(
+                            config,
+                            session,
+                            new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true),
+                            Set.of(),
+                            Set.of(),
+                            error -> {
+                              throw error;
+                            })
+                        .buildSchema(digest)));
+    catalog.sampleTextKeys();
+    return catalog;
   }
 
   /**
@@ -122,6 +132,7 @@ public final class Catalog {
     Catalog catalog = new Catalog(config, Schema.UNKNOWN);
     catalog.acceptance = acceptance;
     catalog.refreshIfReadable();
+    catalog.sampleTextKeys();
     return catalog;
   }
 
@@ -270,6 +281,56 @@ public final class Catalog {
     return true;
   }
 
+  /** Returns a monitor for the keys that are read from the snapshot of {@code session}. */
+  public NormalFormMonitor createNormalFormMonitor(
+      Schema candidate, Session session, NormalFormMonitor.RowListener rowListener) {
+    return new NormalFormMonitor(
+        candidate,
+        session,
+        rowListener,
+        table -> {
+          if (collidingTableSqls.add(table.fromSql())) {
+            LoggerFactory.getLogger(Catalog.class)
+                .warn(
+                    "Two primary keys of {} differ only in Unicode normal form, so the table is published without a key. Change one of them and restart the peer.",
+                    table.fromSql());
+          }
+          hasFailedKeyCheck = true;
+        });
+  }
+
+  /**
+   * Keeps the ended key of a small table from returning with each start. No answer depends on this,
+   * since each reader monitors its own rows.
+   */
+  private void sampleTextKeys() {
+    Schema sampled = schema;
+    Deque<PublishedTable> tables = new ArrayDeque<>(sampled.tables());
+    tables.removeIf(table -> !NormalFormMonitor.isMonitored(sampled, table));
+    Deadline deadline = Deadline.afterMillis(KEY_SAMPLE_TIMEOUT_MILLIS);
+    while (!tables.isEmpty() && !deadline.isExpired()) {
+      PublishedTable table = tables.removeFirst();
+      try {
+        var _ =
+            readDatabase(
+                config,
+                deadline::isExpired,
+                (session, _) -> {
+                  if (!collidingTableSqls.contains(table.fromSql())) {
+                    session.prepareTables(List.of(table));
+                    createNormalFormMonitor(sampled, session, () -> {}).verifySample(table);
+                  }
+                  return table;
+                });
+      } catch (PeerQueryException e) {
+        LoggerFactory.getLogger(Catalog.class).debug("A sample of keys ended early", e);
+      }
+    }
+    if (hasFailedKeyCheck) {
+      refreshIfReadable();
+    }
+  }
+
   /**
    * {@code listener} receives each new layout in order, on the thread that noticed it, and must not
    * block.
@@ -405,6 +466,7 @@ public final class Catalog {
                   ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
                   : new AcceptanceFilter(accepted, acceptsAll),
               stateIdsByKeyCheckSqls.keySet(),
+              collidingTableSqls,
               _ -> {});
       Schema built = builder.buildSchema(digest);
       session.checkSnapshot();

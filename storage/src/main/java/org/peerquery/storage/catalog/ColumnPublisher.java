@@ -93,7 +93,18 @@ public final class ColumnPublisher {
         List.copyOf(publishedColumns),
         table.signature(),
         Map.copyOf(digestsBySourceSql),
-        settings.primaryKeys.containsKey(table) ? List.of() : listKeyMonitors(table, columns));
+        settings.primaryKeys.containsKey(table) ? List.of() : listKeyMonitors(table, columns),
+        settings.primaryKeys.containsKey(table) ? List.of() : findTextKey(table, publishedColumns));
+  }
+
+  /** Returns the indexes of the primary key in {@code columns}, or none unless it can hold text. */
+  private static List<Integer> findTextKey(StoredTable table, List<PublishedColumn> columns) {
+    List<String> names = columns.stream().map(column -> column.stored().name()).toList();
+    List<Integer> key = table.primaryKey().stream().map(names::indexOf).toList();
+    return !key.contains(-1)
+            && key.stream().anyMatch(index -> columns.get(index).type() == ValueType.TEXT)
+        ? key
+        : List.of();
   }
 
   private List<PublishedTable.KeyMonitor> listKeyMonitors(

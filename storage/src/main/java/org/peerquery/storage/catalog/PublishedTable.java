@@ -15,6 +15,7 @@ import org.peerquery.model.Row;
  * @param digestsBySourceSql the {@linkplain SchemaReader#getTableDigest hash} of this table and of
  *     each parent from which a column is read, by its {@code fromSql}
  * @param keyMonitors one for each way in which a column of the primary key can stop being unique
+ * @param textKey the columns of the database's primary key, if a {@link NormalFormMonitor} applies
  */
 public record PublishedTable(
     int index,
@@ -23,7 +24,8 @@ public record PublishedTable(
     List<PublishedColumn> columns,
     List<String> signature,
     Map<String, Long> digestsBySourceSql,
-    List<KeyMonitor> keyMonitors) {
+    List<KeyMonitor> keyMonitors,
+    List<Integer> textKey) {
   /**
    * Of two rows whose different keys read alike in {@code column}, at least one has another value
    * in {@code expected}. So a reader needs the {@link Schema.KeyCheck} only for such a row.
@@ -36,7 +38,7 @@ public record PublishedTable(
       String fromSql,
       List<PublishedColumn> columns,
       List<String> signature) {
-    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L), List.of());
+    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L), List.of(), List.of());
   }
 
   /**

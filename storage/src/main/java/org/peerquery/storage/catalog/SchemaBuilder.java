@@ -47,6 +47,9 @@ final class SchemaBuilder {
   /** The queries of the key checks that passed earlier, which the table's readers keep up. */
   private final Set<List<String>> passedKeyCheckSqls;
 
+  /** The {@code fromSql} of each table in which a {@link NormalFormMonitor} found a collision. */
+  private final Set<String> collidingTableSqls;
+
   private final Map<String, String> viewDefinitions = new HashMap<>();
   private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
@@ -62,6 +65,7 @@ final class SchemaBuilder {
       Session session,
       AcceptanceFilter filter,
       Set<List<String>> passedKeyCheckSqls,
+      Set<String> collidingTableSqls,
       Consumer<PeerQueryException> errorHandler)
       throws SQLException {
     this.config = config;
@@ -69,6 +73,7 @@ final class SchemaBuilder {
     this.reader = session.createSchemaReader();
     this.filter = filter;
     this.passedKeyCheckSqls = passedKeyCheckSqls;
+    this.collidingTableSqls = collidingTableSqls;
     this.errorHandler = errorHandler.andThen(error -> problems.add(error.getMessage()));
     this.storedTables = new StoredTables(reader);
   }
@@ -203,6 +208,9 @@ final class SchemaBuilder {
       throws SQLException {
     if (settings.primaryKeys.containsKey(table)) {
       return settings.getPrimaryKey(table);
+    }
+    if (!publishedTable.textKey().isEmpty() && collidingTableSqls.contains(table.fromSql())) {
+      return List.of();
     }
     List<Schema.KeyCheck> checks = new ArrayList<>();
     for (TableColumn column : table.listColumns()) {

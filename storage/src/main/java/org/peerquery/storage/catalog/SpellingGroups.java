@@ -26,15 +26,17 @@ final class SpellingGroups {
   private final Map<TableColumn, Source> sourcesByColumn = new LinkedHashMap<>();
   private final Set<TableColumn> conflictingColumns = new HashSet<>();
 
-  /** These take their spelling from a view that replaces their parent. */
-  private final Set<TableColumn> childrenOfViews = new HashSet<>();
+  /** The column of the view that replaces a parent, by that parent. Both are in one group. */
+  private final Map<TableColumn, TableColumn> replacementsByParent = new HashMap<>();
 
   private final Map<Set<TableColumn>, Boolean> supportByGroup = new HashMap<>();
   private final SchemaReader reader;
+  private final Settings settings;
 
   SpellingGroups(SchemaReader reader, Settings settings, Collection<StoredTable> published)
       throws SQLException {
     this.reader = reader;
+    this.settings = settings;
     Set<String> publishedNames = new HashSet<>();
     published.forEach(table -> publishedNames.add(table.name()));
     for (StoredTable table : published) {
@@ -55,13 +57,15 @@ final class SpellingGroups {
           || settings.findType(parent) != ValueType.TEXT) {
         continue;
       }
-      if (!settings.findVisibleColumn(parent).equals(parent)) {
-        childrenOfViews.add(child);
+      TableColumn visibleParent = settings.findVisibleColumn(parent);
+      if (!visibleParent.equals(parent)) {
+        replacementsByParent.put(parent, visibleParent);
       }
       parents.add(parent);
       sourcesByColumn.putIfAbsent(parent, createSource(parent, parts));
       Set<TableColumn> group = new HashSet<>(groupsByColumn.getOrDefault(child, Set.of(child)));
       group.addAll(groupsByColumn.getOrDefault(parent, Set.of(parent)));
+      group.addAll(groupsByColumn.getOrDefault(visibleParent, Set.of(visibleParent)));
       group.forEach(column -> groupsByColumn.put(column, group));
     }
     if (parents.size() > 1 || parents.contains(child)) {
@@ -92,13 +96,14 @@ final class SpellingGroups {
    */
   List<Source> listSources(TableColumn column) throws SQLException {
     Set<TableColumn> group = groupsByColumn.getOrDefault(column, Set.of());
-    if (group.stream().noneMatch(conflictingColumns::contains)
-        || group.stream().anyMatch(childrenOfViews::contains)) {
+    if (group.stream().noneMatch(conflictingColumns::contains)) {
       return List.of();
     }
     List<Source> sources = new ArrayList<>(sourcesByColumn.values());
     sources.removeIf(source -> !group.contains(source.column()));
-    sources.sort(Comparator.comparing(source -> !source.column().column().unique()));
+    sources.sort(
+        Comparator.comparing((Source source) -> !source.column().column().unique())
+            .thenComparing(source -> replacementsByParent.containsKey(source.column())));
     return supportsLookups(group, sources) ? sources : List.of();
   }
 
@@ -115,6 +120,18 @@ final class SpellingGroups {
             || !reader.findIndexHint(parent).isEmpty());
   }
 
+  /**
+   * The view that replaces {@code source} must keep a collation and the type text. Unless the
+   * source is unique, a row that the view omits could give its spelling to the others.
+   */
+  private boolean canRespellReplacement(Source source) throws SQLException {
+    TableColumn replacement = replacementsByParent.get(source.column());
+    return replacement == null
+        || (source.column().column().unique()
+            && settings.findType(replacement) == ValueType.TEXT
+            && reader.findCollation(replacement, replacement) != null);
+  }
+
   private boolean supportsLookups(Set<TableColumn> group, List<Source> sources)
       throws SQLException {
     Boolean known = supportByGroup.get(group);
@@ -123,7 +140,7 @@ final class SpellingGroups {
     }
     boolean isSupported = true;
     for (Source source : sources) {
-      isSupported = isSupported && hasOrderedIndex(source);
+      isSupported = isSupported && hasOrderedIndex(source) && canRespellReplacement(source);
       for (TableColumn member : group) {
         isSupported = isSupported && reader.findCollation(member, source.column()) != null;
       }

@@ -140,6 +140,12 @@ public interface Session extends AutoCloseable {
   /** Several cursors can be open at once. All must be closed before {@link #endSnapshot}. */
   Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException;
 
+  /** Opens a scan of which the caller reads at most {@code maxRowCount} rows. */
+  default Cursor openSample(PublishedTable table, BitSet columns, int maxRowCount)
+      throws SQLException {
+    return openCursor(table, columns, Probe.SCAN);
+  }
+
   /** Returns whether {@code failure} only means that a writer holds a lock. */
   boolean isLockConflict(SQLException failure);
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
+import org.peerquery.storage.catalog.NormalFormMonitor;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
@@ -31,6 +32,7 @@ public final class TableReader {
   private final WordDictionaries dictionaries;
   private final KeyVerifier keyVerifier;
   private final BitSet verifiedTables = new BitSet();
+  private @Nullable NormalFormMonitor normalFormMonitor;
   private int executionCount;
 
   /** {@code columnsByTable} must include those that the subquery uses, and must not change. */
@@ -61,6 +63,11 @@ public final class TableReader {
       }
     }
     return tables;
+  }
+
+  /** Passes each row whose whole key or record is read to {@code monitor}. */
+  public void setNormalFormMonitor(NormalFormMonitor monitor) {
+    normalFormMonitor = monitor;
   }
 
   public int getExecutionCount() {
@@ -124,6 +131,9 @@ public final class TableReader {
 
   /** Rows can merge only through a key column or a record that is among {@code columns}. */
   private void monitorKey(Cursor cursor, PublishedTable table, BitSet columns) throws SQLException {
+    if (normalFormMonitor != null && readsTextKey(table, columns)) {
+      normalFormMonitor.addRow(table, cursor::readValue);
+    }
     for (int index = 0;
         index < table.keyMonitors().size() && !verifiedTables.get(table.index());
         index++) {
@@ -135,6 +145,18 @@ public final class TableReader {
         verifiedTables.set(table.index());
       }
     }
+  }
+
+  private static boolean readsTextKey(PublishedTable table, BitSet columns) {
+    if (table.textKey().isEmpty()) {
+      return false;
+    }
+    for (int column : table.textKey()) {
+      if (!columns.get(column)) {
+        return columns.get(table.columns().size());
+      }
+    }
+    return true;
   }
 
   private @Nullable Object readCell(Cursor cursor, int tableIndex, int column) throws SQLException {

@@ -17,6 +17,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.NormalFormMonitor;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
@@ -368,11 +369,15 @@ public final class Worker implements AutoCloseable {
   private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
       throws SQLException {
     TableReader reader = createReader(task, subquery, attempt, this::verifyKey);
+    NormalFormMonitor monitor =
+        catalog.createNormalFormMonitor(getSchema(), session, () -> attempt.chargeRows(1));
+    reader.setNormalFormMonitor(monitor);
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;
     try {
       SubqueryResult result = execution.evaluateSubquery();
+      monitor.verifyKeys();
       SubqueryProto.Lookups lookups = task.reportsLookups() ? execution.reportLookups() : null;
       keepsColumns = lookups != null;
       return new Completion(task.id(), result, 0, lookups);

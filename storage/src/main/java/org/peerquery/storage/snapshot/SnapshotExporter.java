@@ -17,6 +17,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.NormalFormMonitor;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.TableScan;
@@ -55,6 +56,7 @@ final class SnapshotExporter {
   private final SnapshotProgress progress;
   private final Path diffFile;
   private long rowCount;
+  private long lookupRowCount;
   private long resumeNanos;
   private @Nullable Deadline writerDeadline;
 
@@ -162,13 +164,15 @@ final class SnapshotExporter {
         usedBase != null
             && Files.exists(usedBase.getFile())
             && new ExportedState(schema, stateId, usedBase.getId()).equals(previous);
+    NormalFormMonitor monitor =
+        catalog.createNormalFormMonitor(schema, session, () -> checkLookup(session));
     try (DiffWriter diff = new DiffWriter(diffFile)) {
       List<SnapshotProto.SnapshotMetadata.Table> tables = new ArrayList<>();
       for (PublishedTable table : schema.tables()) {
         tables.add(
             usedBase != null && isUnchanged && !table.isVolatile()
                 ? usedBase.getMetadata().getTables(table.index())
-                : exportTable(session, table, layout, usedBase, diff));
+                : exportTable(session, monitor, table, layout, usedBase, diff));
         diff.finishTable();
       }
       if (session.getStateId() != stateId) {
@@ -187,6 +191,7 @@ final class SnapshotExporter {
 
   private SnapshotProto.SnapshotMetadata.Table exportTable(
       Session session,
+      NormalFormMonitor monitor,
       PublishedTable table,
       Layout layout,
       @Nullable Snapshot usedBase,
@@ -202,12 +207,25 @@ final class SnapshotExporter {
           table,
           cells -> {
             checkRowLength(table, cells);
+            monitor.addRow(table, column -> cells[column]);
             differ.addRow(packer.packRow(table.convertRow(cells)));
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }
           });
+      monitor.verifyKeys();
       return differ.finishTable(() -> checkSession(session));
+    }
+  }
+
+  /** Applies {@link #checkSession} to the rows that a {@link NormalFormMonitor} looks up. */
+  private void checkLookup(Session session) throws SQLException {
+    try {
+      if (++lookupRowCount % ROWS_PER_CHECK == 0) {
+        checkSession(session);
+      }
+    } catch (InterruptedIOException e) {
+      throw new SQLException(e.getMessage(), e);
     }
   }
 

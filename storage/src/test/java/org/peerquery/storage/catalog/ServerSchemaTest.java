@@ -110,6 +110,45 @@ class ServerSchemaTest {
     }
 
     @Test
+    void joinsTwoParentsIfAViewReplacesOne() throws Exception {
+      String sql =
+          """
+          CREATE TABLE a (code %1$s PRIMARY KEY); INSERT INTO a VALUES ('StA');
+          CREATE TABLE b (code %1$s PRIMARY KEY); INSERT INTO b VALUES ('STA'), ('hidden');
+          CREATE TABLE c (code %1$s, FOREIGN KEY (code) REFERENCES a (code), FOREIGN KEY (code) REFERENCES b (code));
+          INSERT INTO c VALUES ('sta')
+          """;
+      String settings =
+          createDatabase(
+              engine == Engine.POSTGRESQL
+                  ? "CREATE EXTENSION citext;" + sql.formatted("citext")
+                  : sql.formatted("VARCHAR(9) COLLATE utf8mb4_general_ci"));
+      Catalog catalog =
+          openCatalog(
+              directory,
+              settings + "tables: [a, c]\nviews: {b: SELECT * FROM b WHERE code <> 'hidden'}");
+      for (int tableIndex = 0; tableIndex < 3; tableIndex++) {
+        assertThat(scanRows(catalog, tableIndex)).containsExactly("[StA]");
+      }
+    }
+
+    @Test
+    void primaryKeyEndsWithItsSecondNormalForm() throws Exception {
+      String sql =
+          """
+          CREATE TABLE item (code VARCHAR(9) %s, num INT, PRIMARY KEY (code, num));
+          INSERT INTO item VALUES ('M\u00fcller', 1), ('Mu\u0308ller', 2)
+          """
+              .formatted(engine == Engine.POSTGRESQL ? "" : "COLLATE utf8mb4_general_ci");
+      String settings = server.createDatabase("normal_forms", sql) + "tables: all";
+      ForeignKeyJoins.assertKeyEndsBeforeASubquery(
+          openCatalog(directory, settings),
+          () -> server.executeSql("normal_forms", "INSERT INTO item VALUES ('Mu\u0308ller', 1)"));
+      assertThat(openCatalog(directory, settings).getLayout().tables().getFirst().primaryKey())
+          .isEmpty();
+    }
+
+    @Test
     void joinsAHierarchyAndAColumnOfTwoCompositeKeys() throws Exception {
       String sql =
           engine == Engine.POSTGRESQL

@@ -247,7 +247,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("text is read in NFC, and no key check compares keys in that form")
   void primaryKeyInTwoNormalFormsStaysUnique() throws Exception {
     String sql =
         "CREATE TABLE letter (code TEXT PRIMARY KEY); INSERT INTO letter VALUES ('M\u00fcller'), ('Mu\u0308ller')";
@@ -255,6 +254,24 @@ class SqliteKeysTest {
     if (!catalog.getLayout().tables().getFirst().primaryKey().isEmpty()) {
       assertThat(scanRows(catalog, 0)).doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'code, num', M\u00fcller, Mu\u0308ller",
+    "'num, code', Mu\u0308ller, M\u00fcller",
+    "'code, num', \u00e4\u00e4\u00e4\u00e4\u00e4\u00e4\u00fc, \u00e4\u00e4\u00e4\u00e4\u00e4\u00e4u\u0308",
+    "'code, num', K, \u212a",
+    "'code, num', a\u0323\u0308, a\u0308\u0323"
+  })
+  void primaryKeyEndsWithItsSecondNormalForm(String keySql, String firstKey, String secondKey)
+      throws Exception {
+    String sql =
+        "CREATE TABLE item (code TEXT, num INT, PRIMARY KEY (%s)); INSERT INTO item VALUES ('%s', 1), ('%s', 2)"
+            .formatted(keySql, firstKey, secondKey);
+    ForeignKeyJoins.assertKeyEndsBeforeASubquery(
+        createCatalog(directory, sql, "tables: all"),
+        () -> executeSql(directory, "INSERT INTO item VALUES ('%s', 1)".formatted(secondKey)));
   }
 
   @Test
@@ -508,9 +525,21 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a column follows only its first parent if a view replaces one")
   void joinsTwoParentsIfAViewReplacesOne() throws Exception {
     assertJoinsBothParents("TEXT COLLATE NOCASE", "tables: [a, c]\nviews: {b: SELECT * FROM b}");
+  }
+
+  @Test
+  @ExpectedToFail("a row that the view omits must not give its spelling to a group")
+  void joinsTwoParentsIfAViewReplacesOneWithACompositeKey() throws Exception {
+    String sql =
+        """
+        CREATE TABLE a (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO a VALUES ('StA');
+        CREATE TABLE b (code TEXT COLLATE NOCASE, num INT, PRIMARY KEY (code, num)); INSERT INTO b VALUES ('STA', 1);
+        CREATE TABLE c (code TEXT REFERENCES a, num INT, FOREIGN KEY (code, num) REFERENCES b); INSERT INTO c VALUES ('STA', 1)
+        """;
+    Catalog catalog = createCatalog(directory, sql, "tables: [a, c]\nviews: {b: SELECT * FROM b}");
+    assertThat(scanRows(catalog, 2)).isEqualTo(scanRows(catalog, 1));
   }
 
   @Test

@@ -93,6 +93,21 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void exportEndsAPrimaryKeyInTwoNormalForms() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT PRIMARY KEY); INSERT INTO t VALUES ('a\u0308')",
+            "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    assertThat(first.getLayout().tables().getFirst().primaryKey()).isNotEmpty();
+    SqliteFixture.executeSql(directory, "INSERT INTO t VALUES ('\u00e4')");
+    Snapshot second = exportSnapshot(catalog, first);
+    assertThat(second.getLayout().tables().getFirst().primaryKey()).isEmpty();
+    assertThat(second.getRowCount()).isEqualTo(2);
+  }
+
+  @Test
   void equalRowOfTheSameRecordKeepsTheId() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(

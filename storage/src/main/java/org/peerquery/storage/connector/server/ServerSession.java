@@ -419,6 +419,13 @@ public final class ServerSession implements Session {
         : openStatement(table, columns, sql);
   }
 
+  @Override
+  public Cursor openSample(PublishedTable table, BitSet columns, int maxRowCount)
+      throws SQLException {
+    return openStatement(
+        table, columns, ProbeSql.formatProbe(dialect, table, Probe.SCAN).limitRows(0, maxRowCount));
+  }
+
   private Cursor openStatement(PublishedTable table, BitSet columns, ProbeSql sql)
       throws SQLException {
     spoolLastCursor();
