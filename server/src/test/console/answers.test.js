@@ -286,9 +286,7 @@ test("a repeated suspension and an exclusion name the suspension in force", asyn
 test("the counts name an archive that stopped after it sent its rows", async (context) => {
   const page = await openBonn(context, {});
   await page.getByLabel("Name, in any order").fill("goethe");
-  const peerKilled = page
-    .waitForResponse("**/v1/query")
-    .then(() => process.kill(demo.getPeer("vienna").pid, "SIGKILL"));
+  const peerKilled = page.waitForResponse("**/v1/query").then(() => demo.killPeer("vienna"));
   await page.route("**/v1/query", async (route) => {
     if (route.request().postData()?.includes("COUNT")) await peerKilled;
     await route.continue();
@@ -299,6 +297,7 @@ test("the counts name an archive that stopped after it sent its rows", async (co
 });
 
 test("Try again keeps the answer of an edited query dimmed", async (context) => {
+  demo.killPeer("vienna");
   const page = await openBonn(context, { view: "sql", sql: TITLE_SQL, param: "1778" });
   await waitForText(page, "Partial answer");
   await page.getByLabel("Parameter 1").fill("1790");
@@ -326,7 +325,7 @@ test("without voters, Health says that the mappings' states are unknown", async 
   while (!(await (await fetch(`${owner.url}/v1/status`, options)).text()).includes("wrong years"))
     await setTimeout(100);
   for (const { name, roles } of running) {
-    if (roles.includes("voter")) process.kill(demo.getPeer(name).pid, "SIGKILL");
+    if (roles.includes("voter")) demo.killPeer(name);
   }
   await followLink(page, "Health");
   await waitForText(page, "wrong years");

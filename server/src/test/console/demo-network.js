@@ -10,6 +10,12 @@ import { promisify } from "node:util";
 
 const runProcess = promisify(execFile);
 
+/** A busy test machine must not make a running peer look silent. A killed one is noticed at once. */
+const DEMO_ENVIRONMENT = {
+  ...process.env,
+  JAVA_TOOL_OPTIONS: `${process.env.JAVA_TOOL_OPTIONS ?? ""} -Dpeerquery.silenceLimitMillis=10000`,
+};
+
 /** Returns the standard output. @param {string[]} commandArguments */
 export async function runPeerquery(...commandArguments) {
   return (await runProcess("bin/peerquery", commandArguments)).stdout;
@@ -20,10 +26,15 @@ export class DemoNetwork {
   #directory = "";
   /** @type {Peer[]} */
   #peers = [];
+  /** @type {Set<string>} */
+  #killedNames = new Set();
 
   async startPeers() {
     this.#directory = await mkdtemp(path.join(tmpdir(), "peerquery-console-"));
-    this.output = await runPeerquery("demo", "--directory", this.#directory);
+    const demoArguments = ["demo", "--directory", this.#directory];
+    this.output = (
+      await runProcess("bin/peerquery", demoArguments, { env: DEMO_ENVIRONMENT })
+    ).stdout;
     this.#peers = JSON.parse(
       await readFile(path.join(this.#directory, "state/cluster.json"), "utf8"),
     ).peers;
@@ -39,6 +50,13 @@ export class DemoNetwork {
     const peer = this.#peers.find((candidate) => candidate.name === name);
     assert.ok(peer, name);
     return peer;
+  }
+
+  /** Sends SIGKILL, unless an earlier call has. @param {string} name */
+  killPeer(name) {
+    if (this.#killedNames.has(name)) return;
+    this.#killedNames.add(name);
+    process.kill(this.getPeer(name).pid, "SIGKILL");
   }
 
   /**

@@ -319,7 +319,7 @@ test("an administrator suspends a mapping on a row's path, and its owner sees th
 });
 
 test("a partial answer says so in the page, the picture and the downloads", async (context) => {
-  process.kill(demo.getPeer("vienna").pid, "SIGKILL");
+  demo.killPeer("vienna");
   const page = await openBonn(context, GOETHE_SEARCH);
   await waitForText(
     page,

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ import picocli.CommandLine;
  * Builds the release archive from a copy of the sources, unpacks it elsewhere, and runs each page's
  * {@code sh} and {@code python} blocks there as one script.
  */
+@Tag("exclusive")
 class DocumentationTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|python)\n(.*?)^```$");
 

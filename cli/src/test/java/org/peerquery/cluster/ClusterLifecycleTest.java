@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,7 @@ class ClusterLifecycleTest {
   }
 
   @Test
+  @Tag("exclusive")
   void killedPeerCostsOnlyItsOwnRows() throws Exception {
     cluster.killPeer("prague");
     JsonNode answer = askForLetters();

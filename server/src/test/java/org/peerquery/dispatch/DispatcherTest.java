@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -400,6 +401,7 @@ class DispatcherTest {
   }
 
   @Test
+  @Tag("exclusive")
   void slowSubqueryDelaysNoOtherQueryAndIsNotDropped() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
       var slowQuery =
@@ -450,6 +452,7 @@ class DispatcherTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("exclusive")
   void pausedPeerDelaysOnlyLongQueriesAndOnlyAtFirst(DispatchMode mode) {
     try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
       assertThat(dispatchEcho(network)).isEmpty();

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.peerquery.dispatch.MemoryPool;
@@ -111,6 +112,7 @@ final class QueryExecutorTest {
   }
 
   @Test
+  @Tag("exclusive")
   void stalledPeerUsesUpOnlyOneProbeOfAJoin() {
     Map<String, List<Row>> rows =
         Map.of("weimar", createRows(200, index -> createRow("x", (long) index)), "slow", List.of());
@@ -256,6 +258,7 @@ final class QueryExecutorTest {
   }
 
   @Test
+  @Tag("exclusive")
   void stalledPeerLeavesTimeForTheSecondRound() {
     RootGoal letters =
         network.addRoot(2, Map.of("weimar", List.of(createRow("ode", 7L)), "jena", List.of()));

@@ -19,6 +19,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
@@ -35,6 +36,7 @@ import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
 
+@Tag("exclusive")
 final class RowFetchTest {
   private static final int MAX_ROW_COUNT = 30_000;
 

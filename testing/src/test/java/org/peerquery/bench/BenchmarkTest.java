@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cli.CommandResult;
@@ -23,6 +24,7 @@ import org.peerquery.model.Json;
 import org.peerquery.storage.DatabaseServer;
 
 /** Runs the commands against real peer processes. */
+@Tag("exclusive")
 class BenchmarkTest {
   @TempDir Path directory;
 
