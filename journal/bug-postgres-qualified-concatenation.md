@@ -5,5 +5,5 @@
 - **Cause:** `OperandWriter` recognizes only the bare operator.
 - **Fix:** `CatalogTranslator.removeQualifiers` removes the `OPERATOR()` around `||`.
 - **Test:** Two cases of `PostgresServerTest.expressionWithoutATableHasItsPostgresValue` failed before. Script: `concatenation.py`.
-- **Still open, with no fix tried:** `1 OPERATOR(pg_catalog.+) 2 || 'b'` is `3` (`qualifiedArithmeticOperatorHasThePrecedenceOfConcatenation`), and `'letter'::regclass::text` is the OID (`regclassCastToTextIsTheTableName`).
+- **Similar cases:** [Arithmetic in `OPERATOR()`](bug-postgres-qualified-arithmetic.md) and [`regclass`](bug-postgres-regclass-text.md).
 - **Cost:** Not timed.

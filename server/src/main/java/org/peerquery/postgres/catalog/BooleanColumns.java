@@ -2,8 +2,12 @@ package org.peerquery.postgres.catalog;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
 
 /**
@@ -11,6 +15,7 @@ import org.peerquery.postgres.syntax.TokenList;
  * integers 0 and 1.
  */
 final class BooleanColumns {
+  private static final int MAX_DEPTH = 64;
   private static final Set<String> OPERATORS =
       CatalogTranslator.splitWords(
           """
@@ -24,19 +29,46 @@ final class BooleanColumns {
   /** The tokens of one entry of a list, without the comma. */
   private record Item(int startIndex, int endIndex) {}
 
-  private final TokenList tokens;
+  /** An entry of a subquery's select list that has an alias. */
+  private record Definition(Item item, boolean isBoolean) {}
 
-  private BooleanColumns(TokenList tokens) {
+  private final TokenList tokens;
+  private final Map<String, Boolean> isBooleanByCatalogColumn;
+  private final Map<String, List<Definition>> definitionsByAlias = new HashMap<>();
+  private int depth;
+
+  BooleanColumns(TokenList tokens, Map<String, Boolean> isBooleanByCatalogColumn) {
     this.tokens = tokens;
+    this.isBooleanByCatalogColumn = isBooleanByCatalogColumn;
+    // A subquery in FROM follows the select list that uses its aliases.
+    for (int index = tokens.tokens().size() - 1; index > 0; index--) {
+      if (tokens.hasKeywords(index - 1, "(", "select")) {
+        listItems(index + 1).forEach(this::addDefinition);
+      }
+    }
   }
 
-  /**
-   * Returns their indexes in a result of {@code columnCount} columns. SQLite has accepted {@code
-   * tokens}, which bounds their nesting.
-   */
-  static BitSet findColumns(TokenList tokens, int columnCount) {
-    BooleanColumns finder = new BooleanColumns(tokens);
-    List<Item> items = finder.listItems(1);
+  private void addDefinition(Item item) {
+    Token alias = tokens.getToken(item.endIndex() - 1);
+    int previousIndex = item.endIndex() - 2;
+    if (alias.isName()
+        && previousIndex >= item.startIndex()
+        && (tokens.hasKeywords(previousIndex, "as")
+            || (endsOperand(previousIndex) && !alias.getKeyword().equals("end")))) {
+      Definition definition = new Definition(item, isBoolean(item));
+      definitionsByAlias.computeIfAbsent(alias.value(), _ -> new ArrayList<>()).add(definition);
+    }
+  }
+
+  private boolean endsOperand(int index) {
+    return tokens.hasKeywords(index, ")")
+        || (tokens.getToken(index).kind() != Token.Kind.SYMBOL
+            && !OPERATORS.contains(tokens.getKeyword(index)));
+  }
+
+  /** Returns their indexes in a result of {@code columnCount} columns. */
+  BitSet findColumns(int columnCount) {
+    List<Item> items = listItems(1);
     int firstStar = items.size();
     int lastStar = -1;
     for (int index = 0; index < items.size(); index++) {
@@ -49,18 +81,15 @@ final class BooleanColumns {
     for (int index = 0; index < items.size(); index++) {
       int column = index < firstStar ? index : index + columnCount - items.size();
       if ((index < firstStar || index > lastStar) && column >= 0) {
-        columns.set(column, finder.isBoolean(items.get(index)));
+        columns.set(column, isBoolean(items.get(index)));
       }
     }
     return columns;
   }
 
-  /**
-   * Returns whether the tokens from {@code startIndex} to {@code endIndex} are a boolean. The
-   * translator has passed them, which bounds their nesting.
-   */
-  static boolean isBooleanExpression(TokenList tokens, int startIndex, int endIndex) {
-    return new BooleanColumns(tokens).isBoolean(new Item(startIndex, endIndex));
+  /** Returns whether the tokens from {@code startIndex} to {@code endIndex} are a boolean. */
+  boolean isBooleanExpression(int startIndex, int endIndex) {
+    return isBoolean(new Item(startIndex, endIndex));
   }
 
   /** Lists the entries of the select list or parenthesized list that starts at {@code index}. */
@@ -93,6 +122,12 @@ final class BooleanColumns {
   }
 
   private boolean isBoolean(Item item) {
+    boolean isBoolean = ++depth <= MAX_DEPTH && hasBooleanType(item);
+    depth--;
+    return isBoolean;
+  }
+
+  private boolean hasBooleanType(Item item) {
     int lastCastIndex = -1;
     boolean isConcatenation = false;
     for (int index = item.startIndex();
@@ -123,8 +158,33 @@ final class BooleanColumns {
               && listItems(index + 2).stream().anyMatch(this::isBoolean);
       case "case" -> hasBooleanResult(index);
       default ->
-          CatalogFunctions.PREDICATE_NAMES.contains(keyword) && tokens.hasKeywords(index + 1, "(");
+          tokens.hasKeywords(index + 1, "(")
+              ? CatalogFunctions.PREDICATE_NAMES.contains(keyword)
+              : isBooleanName(index);
     };
+  }
+
+  /**
+   * Scopes are not resolved, so each catalog column and each alias with the name at {@code
+   * startIndex} must be a boolean.
+   */
+  private boolean isBooleanName(int startIndex) {
+    int nameIndex = startIndex;
+    while (tokens.hasKeywords(nameIndex + 1, ".")) {
+      nameIndex += 2;
+    }
+    Token name = tokens.getToken(nameIndex);
+    Stream<Boolean> aliasFlags =
+        definitionsByAlias.getOrDefault(name.value(), List.of()).stream()
+            .filter(
+                definition ->
+                    startIndex < definition.item().startIndex()
+                        || startIndex >= definition.item().endIndex())
+            .map(Definition::isBoolean);
+    return name.isName()
+        && Stream.concat(aliasFlags, Stream.ofNullable(isBooleanByCatalogColumn.get(name.value())))
+            .reduce(Boolean::logicalAnd)
+            .orElse(false);
   }
 
   private boolean isBooleanType(int index) {

@@ -5,11 +5,14 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
@@ -83,6 +86,23 @@ final class CatalogDatabase {
       database.close();
       throw failure;
     }
+  }
+
+  /** Returns for each column name of the catalogs whether all columns of that name are boolean. */
+  static Map<String, Boolean> readBooleanFlags(SQLiteConnection database) throws SQLException {
+    Map<String, Boolean> isBooleanByColumn = new HashMap<>();
+    try (Statement statement = database.createStatement();
+        ResultSet results =
+            statement.executeQuery(
+                """
+                SELECT c.name, min(lower(c.type) = 'bool') FROM sqlite_schema t, pragma_table_info(t.name) c
+                WHERE substr(t.name, 1, 3) = 'pg_' AND t.name <> 'pg_boolean' GROUP BY c.name
+                """)) {
+      while (results.next()) {
+        isBooleanByColumn.put(results.getString(1), results.getBoolean(2));
+      }
+    }
+    return isBooleanByColumn;
   }
 
   private static void insertLayout(SQLiteConnection database, Layout layout) throws SQLException {

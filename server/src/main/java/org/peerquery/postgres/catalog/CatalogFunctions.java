@@ -29,6 +29,8 @@ final class CatalogFunctions {
   static final String QUOTIENT_FUNCTION = "compute_quotient";
   static final String REMAINDER_FUNCTION = "compute_remainder";
   static final String BOOLEAN_TEXT_FUNCTION = "format_boolean";
+  static final String REGCLASS_TEXT_FUNCTION = "format_regclass";
+  static final String REGTYPE_TEXT_FUNCTION = "format_regtype";
   static final Set<String> TEXT_TYPE_NAMES = Set.of("text", "varchar");
   static final String DIVISION_BY_ZERO = "division by zero";
   static final Set<String> PREDICATE_NAMES =
@@ -124,6 +126,11 @@ final class CatalogFunctions {
     addDivision(REMAINDER_FUNCTION, (left, right) -> left % right, (left, right) -> left % right);
     addFunctions(
         BOOLEAN_TEXT_FUNCTION, (text, _) -> String.valueOf(PostgresType.parseBoolean(text)));
+    addFunctions(REGCLASS_TEXT_FUNCTION, (oid, _) -> formatTableName(oid));
+    // A cast of an OID to regtype has already given the name.
+    addFunctions(
+        REGTYPE_TEXT_FUNCTION,
+        (text, arguments) -> arguments.getFirst() instanceof Number ? formatType(text) : text);
     addFunctions("->", this::castValue);
     addOperator("like", (pattern, text) -> new LikePattern(pattern, false, false).matches(text));
     addOperator("glob", (pattern, text) -> new LikePattern(pattern, true, false).matches(text));
@@ -272,6 +279,15 @@ final class CatalogFunctions {
       return Long.valueOf(name.value());
     }
     return name.value().equals("pg_class") ? CLASS_CATALOG_OID : null;
+  }
+
+  /** Like PostgreSQL, returns the number of an {@code oid} that no table has. */
+  private String formatTableName(String oid) {
+    long number = Long.parseLong(oid);
+    if (number >= FIRST_TABLE_OID && number < FIRST_TABLE_OID + layout.tables().size()) {
+      return quoteName(layout.tables().get((int) (number - FIRST_TABLE_OID)).name());
+    }
+    return number == CLASS_CATALOG_OID ? "pg_class" : number == 0 ? "-" : oid;
   }
 
   private @Nullable String describeColumn(String tableOid, @Nullable Object number) {

@@ -52,21 +52,26 @@ final class CatalogTranslator {
           string_agg substr substring sum""");
 
   private final TokenList tokens;
+  private final TextConversions conversions;
   private final Set<String> functionNames;
   private int depth;
 
-  private CatalogTranslator(TokenList tokens, Set<String> functionNames) {
+  private CatalogTranslator(TokenList tokens, BooleanColumns booleans, Set<String> functionNames) {
+    this.conversions = new TextConversions(tokens, booleans);
     this.tokens = tokens;
     this.functionNames = functionNames;
   }
 
-  static String translateQuery(TokenList tokens, Set<String> functionNames) {
-    return new CatalogTranslator(tokens, functionNames).translateRange(0, tokens.tokens().size());
+  static String translateQuery(
+      TokenList tokens, BooleanColumns booleans, Set<String> functionNames) {
+    return new CatalogTranslator(tokens, booleans, functionNames)
+        .translateRange(0, tokens.tokens().size());
   }
 
   /**
    * Removes each {@code pg_catalog.}, which is on every search path, and the {@code OPERATOR()}
-   * around {@code ||}, which has the same precedence without it.
+   * around {@code ||} and arithmetic operators. Throws if that would change the order of
+   * evaluation.
    */
   static TokenList removeQualifiers(TokenList tokens) {
     TokenList unqualified =
@@ -75,7 +80,45 @@ final class CatalogTranslator {
         unqualified,
         index ->
             IntStream.of(index, index - 1, index - 3)
-                .anyMatch(start -> unqualified.hasKeywords(start, "operator", "(", "||", ")")));
+                .anyMatch(start -> isRedundantWrapper(unqualified, start)));
+  }
+
+  /** Any {@code OPERATOR()} has the precedence of {@code ||}, below that of plain arithmetic. */
+  private static boolean isRedundantWrapper(TokenList tokens, int index) {
+    String symbol = tokens.getKeyword(index + 2);
+    if (!tokens.hasKeywords(index, "operator", "(", symbol, ")")) {
+      return false;
+    }
+    if (!OperandWriter.ARITHMETIC_OPERATORS.contains(symbol)) {
+      return symbol.equals("||");
+    }
+    String nextKeyword = tokens.getKeyword(tokens.skipOperand(index + 4));
+    boolean isAdditive = symbol.equals("+") || symbol.equals("-");
+    if ((!symbol.equals("+") && OperandWriter.ARITHMETIC_OPERATORS.contains(nextKeyword))
+        || (!isAdditive && followsSum(tokens, index))) {
+      throw SystemCatalog.createUnsupported(
+          "OPERATOR(" + symbol + ") beside another arithmetic operator needs parentheses");
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the list item or parenthesis has a {@code +} or {@code -} before {@code
+   * endIndex}.
+   */
+  private static boolean followsSum(TokenList tokens, int endIndex) {
+    for (int index = endIndex - 1, depth = 0; index >= 0 && depth >= 0; index--) {
+      String keyword = tokens.getKeyword(index);
+      depth += keyword.equals(")") ? 1 : keyword.equals("(") ? -1 : 0;
+      if (depth == 0 && keyword.equals(",")) {
+        break;
+      }
+      if ((keyword.equals("+") || keyword.equals("-"))
+          && depth == (tokens.hasKeywords(index - 2, "operator", "(") ? 1 : 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static TokenList removeTokens(TokenList tokens, IntPredicate isRemoved) {
@@ -111,7 +154,7 @@ final class CatalogTranslator {
   }
 
   private String translateConstructs(int startIndex, int endIndex) {
-    OperandWriter writer = new OperandWriter(tokens, startIndex);
+    OperandWriter writer = new OperandWriter(tokens, conversions, startIndex);
     for (int index = startIndex, nextIndex; index < endIndex; index = nextIndex) {
       String function = DIVISION_FUNCTIONS.get(tokens.getKeyword(index));
       if (function != null) {
@@ -220,10 +263,11 @@ final class CatalogTranslator {
         asIndex = tokens.skipGroup(asIndex);
       }
       String operandSql = isolateSubquery(translateRange(index + 2, asIndex));
-      boolean formatsBoolean =
+      String function =
           CatalogFunctions.TEXT_TYPE_NAMES.contains(tokens.getKeyword(asIndex + 1))
-              && BooleanColumns.isBooleanExpression(tokens, index + 2, asIndex);
-      sql.append('(').append(formatsBoolean ? CatalogFunctions.BOOLEAN_TEXT_FUNCTION : "");
+              ? conversions.findFunction(index + 2, asIndex)
+              : null;
+      sql.append('(').append(function == null ? "" : function);
       sql.append('(').append(operandSql).append(')');
       appendCast(asIndex + 1, sql);
       sql.append(')');

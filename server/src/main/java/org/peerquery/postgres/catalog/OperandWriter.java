@@ -19,7 +19,7 @@ final class OperandWriter {
   private static final Set<String> SUFFIXES =
       CatalogTranslator.splitWords(":: [ . filter over collate");
 
-  private static final Set<String> ARITHMETIC_OPERATORS = CatalogTranslator.splitWords("+ - * / %");
+  static final Set<String> ARITHMETIC_OPERATORS = CatalogTranslator.splitWords("+ - * / %");
 
   /** With the keywords that precede a parenthesis, the tokens after which a sign starts a sum. */
   private static final Set<String> SUM_DELIMITERS =
@@ -39,6 +39,7 @@ final class OperandWriter {
       int tokenIndex, int offset, int termOffset, boolean followsConcatenation) {}
 
   private final TokenList tokens;
+  private final TextConversions conversions;
   private final StringBuilder sql = new StringBuilder();
 
   /**
@@ -54,7 +55,8 @@ final class OperandWriter {
   private Operand operand;
   private boolean expectsFactor;
 
-  OperandWriter(TokenList tokens, int startIndex) {
+  OperandWriter(TokenList tokens, TextConversions conversions, int startIndex) {
+    this.conversions = conversions;
     this.tokens = tokens;
     this.startIndex = startIndex;
     this.operand = new Operand(startIndex, 0, 0, false);
@@ -78,9 +80,10 @@ final class OperandWriter {
     String nextKeyword = tokens.getKeyword(endIndex);
     if (!keyword.equals("case")
         && (nextKeyword.equals("||")
-            || (operand.followsConcatenation() && !SUFFIXES.contains(nextKeyword)))
-        && BooleanColumns.isBooleanExpression(tokens, operand.tokenIndex(), endIndex)) {
-      encloseSql(operand.offset(), CatalogFunctions.BOOLEAN_TEXT_FUNCTION + "(", ")");
+            || (operand.followsConcatenation()
+                && !SUFFIXES.contains(nextKeyword)
+                && !keyword.equals(".")))) {
+      convertOperandToText(endIndex);
     }
     if (!keyword.equals("case")
         && !ARITHMETIC_OPERATORS.contains(keyword)
@@ -181,9 +184,8 @@ final class OperandWriter {
    * that.
    */
   private void appendCast(int index, CharSequence castSql) {
-    if (CatalogFunctions.TEXT_TYPE_NAMES.contains(tokens.getKeyword(index + 1))
-        && BooleanColumns.isBooleanExpression(tokens, operand.tokenIndex(), index)) {
-      encloseSql(operand.offset(), CatalogFunctions.BOOLEAN_TEXT_FUNCTION + "(", ") ");
+    if (CatalogFunctions.TEXT_TYPE_NAMES.contains(tokens.getKeyword(index + 1))) {
+      convertOperandToText(index);
     }
     sql.append(castSql);
     if (operand.followsConcatenation()) {
@@ -191,6 +193,13 @@ final class OperandWriter {
     }
     operand =
         new Operand(index, operand.offset(), operand.termOffset(), operand.followsConcatenation());
+  }
+
+  private void convertOperandToText(int endIndex) {
+    String function = conversions.findFunction(operand.tokenIndex(), endIndex);
+    if (function != null) {
+      encloseSql(operand.offset(), function + "(", ") ");
+    }
   }
 
   private void encloseSql(int offset, String prefix, String suffix) {

@@ -50,7 +50,11 @@ public final class SystemCatalog implements AutoCloseable {
 
   private @Nullable Instance instance;
 
-  private record Instance(Layout layout, CatalogFunctions functions, SQLiteConnection database) {}
+  private record Instance(
+      Layout layout,
+      CatalogFunctions functions,
+      SQLiteConnection database,
+      Map<String, Boolean> isBooleanByColumn) {}
 
   public SystemCatalog(String peer) {
     this.peer = peer;
@@ -131,7 +135,9 @@ public final class SystemCatalog implements AutoCloseable {
     try {
       closeInstance();
       CatalogFunctions functions = new CatalogFunctions(peer, layout);
-      instance = new Instance(layout, functions, CatalogDatabase.openDatabase(layout, functions));
+      SQLiteConnection database = CatalogDatabase.openDatabase(layout, functions);
+      instance =
+          new Instance(layout, functions, database, CatalogDatabase.readBooleanFlags(database));
       return instance;
     } catch (SQLException exception) {
       throw new IllegalStateException("cannot build the system catalogs", exception);
@@ -141,7 +147,9 @@ public final class SystemCatalog implements AutoCloseable {
   private static CatalogResult evaluateQuery(
       Instance instance, TokenList tokens, List<@Nullable Object> parameters, Deadline deadline) {
     checkNames(tokens);
-    String sql = CatalogTranslator.translateQuery(tokens, instance.functions().getNames());
+    BooleanColumns booleans = new BooleanColumns(tokens, instance.isBooleanByColumn());
+    String sql =
+        CatalogTranslator.translateQuery(tokens, booleans, instance.functions().getNames());
     QueryExpansion.checkExpansion(sql);
     try {
       ProgressHandler.setHandler(
@@ -159,7 +167,7 @@ public final class SystemCatalog implements AutoCloseable {
             number--) {
           statement.setObject(number, parameters.get(number - 1));
         }
-        return readResult(statement.executeQuery(), tokens);
+        return readResult(statement.executeQuery(), tokens, booleans);
       }
     } catch (SQLException exception) {
       if (exception.getErrorCode() == Codes.SQLITE_NOMEM) {
@@ -187,10 +195,11 @@ public final class SystemCatalog implements AutoCloseable {
     }
   }
 
-  private static CatalogResult readResult(ResultSet results, TokenList tokens) throws SQLException {
+  private static CatalogResult readResult(
+      ResultSet results, TokenList tokens, BooleanColumns booleans) throws SQLException {
     boolean hasRow = results.next();
     ResultSetMetaData metadata = results.getMetaData();
-    BitSet booleanColumns = BooleanColumns.findColumns(tokens, metadata.getColumnCount());
+    BitSet booleanColumns = booleans.findColumns(metadata.getColumnCount());
     List<Field> fields = new ArrayList<>();
     for (int number = 1; number <= metadata.getColumnCount(); number++) {
       fields.add(
