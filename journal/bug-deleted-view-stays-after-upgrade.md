@@ -13,6 +13,8 @@ Its SQL cannot spare the unedited views, since it is that of the last start, not
 The file keeps a view's SQL when a stored table takes its name. If the file is lost, a table that the database's current layout lacks is withdrawn too.
 
 **Not covered.** If that file is lost, the view stays until the next publish while the database is down or has a table of its name.
+Nothing else of 0.2.0 records that the name was a view's, and withdrawing every table of such a member would cost more than it protects.
+`deletedViewIsWithdrawnWithoutItsRecordIfATableHasItsName` is expected to fail.
 
 **Test.** `SnapshotFaultClusterTest.viewThatIsDeletedDuringTheUpgradeIsWithdrawn` failed before. So did `deleted_view_stays_after_upgrade.py`.
 `deletedViewIsWithdrawnWithoutARecordOfItsSql` covers the lost file and the stored table.

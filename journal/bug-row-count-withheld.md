@@ -4,7 +4,7 @@
 - **How it showed:** In a `peer.yaml` view, `count(l.*)` over a `LEFT JOIN` was withheld after `l`'s table had gained any column.
 - **Cause:** The count has a row value in its plan, so the plans with and without the new column differ.
 - **Fix:** Row values are compared in the view with `count(*)` for each `count(t.*)`. `count(DISTINCT t.*)` reads the columns, and is still withheld.
-- **Open:** Other views are withheld needlessly until `peer accept-layout`; no fix was attempted before the release. A new column withholds `count(t)`, and a row value of another table beside a materialized `SELECT *` of the changed one. A dropped column withholds a view that has a `*` and a `UNION` and groups by the table's primary key alone.
-- **Test:** `ServerViewBindingsTest.addedColumnWithholdsNoCountOfRows` failed before. `addedColumnWithholdsNoViewThatOutputsNoneOfItsRow` and `droppedColumnWithholdsNoUnionOfListedColumns` are expected to fail.
+- **Similar cases:** [`count(t)` and two more](bug-unread-row-withholds-view.md).
+- **Test:** `ServerViewBindingsTest.addedColumnWithholdsNoCountOfRows` failed before.
 - **Script:** `ordinary_views.py`.
 - **Cost:** One more `EXPLAIN` for such a view when its sources have changed. Not timed.

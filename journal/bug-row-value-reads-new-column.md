@@ -4,7 +4,7 @@
 - **How it showed:** The `peer.yaml` view `SELECT to_jsonb(l) AS data FROM loan l` included a column that `loan` had gained.
 - **Cause:** Acceptance is by the names that a view outputs, and a row value names no column.
 - **Fix:** If a column's plan has a row value, it is compared with the plan without the added columns, and the column is withheld if they differ.
-- **Open:** A stored view that reads a whole row still includes the new column, and a function presumably does. Their sources are not recorded, and no fix was attempted before the release. `wholeRowValueOfAStoredViewHasNoNewColumn` is expected to fail.
+- **Similar case:** [Stored views](bug-stored-view-row-value.md).
 - **Test:** `ServerViewBindingsTest.wholeRowValueWithANewColumnIsWithheld` failed before.
 - **Script:** `server_view_lifecycle.py`.
 - **Cost:** Not timed.

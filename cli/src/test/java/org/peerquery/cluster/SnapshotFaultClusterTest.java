@@ -18,6 +18,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
@@ -222,6 +223,27 @@ final class SnapshotFaultClusterTest {
     restartPeers("bonn", "jena", "weimar");
 
     waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
+    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  @ExpectedToFail("without accepted-layout.json, nothing records that the name was a view's")
+  void deletedViewIsWithdrawnWithoutItsRecordIfATableHasItsName() throws Exception {
+    Path config = resolveOwner().resolve("peer.yaml");
+    String settings = "tables: all\n" + OWNER_SETTINGS;
+    Files.writeString(
+        config,
+        settings + "views:\n  draft: SELECT title FROM note\n  marker: SELECT title FROM note");
+    startPreviousRelease();
+    Files.writeString(config, settings);
+    cluster.stopPeer("weimar");
+    SqliteFixture.executeSql(resolveOwner(), "CREATE TABLE draft (title TEXT)");
+    Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "accepted-layout.json"));
+
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil("the other view is withdrawn", () -> !listOwnerTables().contains("marker"));
     assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
   }
 

@@ -11,7 +11,8 @@ import static org.peerquery.storage.Subqueries.selectAll;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
@@ -138,7 +139,6 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("a plan that has a row value is compared as a whole")
   void addedColumnWithholdsNoViewThatOutputsNoneOfItsRow() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
@@ -153,7 +153,6 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("without a plan, any wildcard of a view with a UNION counts as positional")
   void droppedColumnWithholdsNoUnionOfListedColumns() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
@@ -165,7 +164,6 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("the sources of a stored view on a server are not recorded")
   void wholeRowValueOfAStoredViewHasNoNewColumn() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
@@ -178,6 +176,145 @@ class ServerViewBindingsTest extends ServerEngineFixture {
     List<String> rows =
         catalog.refreshLayout().tables().isEmpty() ? List.of() : SqliteFixture.scanRows(catalog, 0);
     assertThat(rows).noneMatch(row -> row.contains("private"));
+  }
+
+  @Test
+  void rowValueOfAStoredViewIsWithheldUntilItIsAccepted() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "stored_rows",
+            TABLES_SQL
+                + """
+                ; CREATE VIEW direct AS SELECT title, to_jsonb(l) AS data FROM loan l;
+                CREATE VIEW nested AS SELECT * FROM direct;
+                CREATE MATERIALIZED VIEW copied AS SELECT data FROM direct;
+                CREATE VIEW counted AS SELECT count(l) AS n, count(l.*) AS m FROM loan l;
+                CREATE VIEW distinct_count AS SELECT count(DISTINCT l) AS n FROM loan l;
+                CREATE VIEW filtered AS SELECT title FROM loan l WHERE l::text LIKE '%p%';
+                CREATE VIEW other_row AS SELECT to_jsonb(g) AS data FROM gift g JOIN loan USING (id);
+                CREATE VIEW subquery AS SELECT to_jsonb(x) AS data FROM (SELECT * FROM loan) AS x
+                """,
+            """
+            tables: [direct, nested, copied, counted, distinct_count, filtered, other_row, subquery]
+            views: {wrapped: 'SELECT title, data FROM nested'}
+            """);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    List<String> allColumns = listColumns(catalog.getLayout());
+    for (String changeSql : List.of(ADD_NOTE_SQL, "ALTER TABLE loan RENAME TO lending")) {
+      server.executeSql("stored_rows", changeSql);
+      assertThat(listColumns(catalog.refreshLayout()))
+          .containsExactly(
+              "counted.n",
+              "counted.m",
+              "direct.title",
+              "nested.title",
+              "other_row.data",
+              "subquery.data",
+              "wrapped.title");
+    }
+    catalog.acceptLayout();
+    assertThat(listColumns(catalog.refreshLayout())).isEqualTo(allColumns);
+    server.executeSql("stored_rows", "ALTER TABLE lending DROP note");
+    assertThat(listColumns(catalog.refreshLayout())).isEqualTo(allColumns);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tables: [v]", "tables: []\nviews: {w: SELECT data FROM v}"})
+  void taskRightAfterTheChangeReadsNoWiderRowOfAStoredView(String peerYaml) throws Exception {
+    assumeTrue(isPostgres());
+    String database = "immediate_row_" + peerYaml.length();
+    Catalog catalog =
+        createCatalog(
+            database,
+            TABLES_SQL + "; CREATE VIEW v AS SELECT l::text AS data FROM loan l",
+            peerYaml);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[(1,c,d)]");
+      server.executeSql(database, ADD_NOTE_SQL);
+      assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+    }
+  }
+
+  @Test
+  void rewrittenRowCountOrWithQueryHidesNoNewColumn() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "rewritten",
+            """
+            column_count: SELECT count(l) AS n FROM (SELECT to_jsonb(x) -> 'note' AS l FROM loan x) AS l
+            with_query: WITH c AS MATERIALIZED (SELECT * FROM loan) SELECT to_jsonb(a) AS data FROM c a JOIN c b USING (id)
+            """);
+    server.executeSql("rewritten", ADD_NOTE_SQL);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+  }
+
+  @Test
+  void shiftedWildcardOfAUnionWithoutAPlanIsWithheld() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createAcceptedCatalog(
+            "grouped_union",
+            "v: SELECT * FROM (SELECT id, title, note FROM gift UNION SELECT l.* FROM loan l GROUP BY id) AS u");
+    server.executeSql("grouped_union", REPLACE_REMARK_SQL);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+  }
+
+  @Test
+  void unionOfWildcardsAtUnequalOffsetsIsWithheld() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            "offsets",
+            "CREATE TABLE gift (title TEXT); CREATE TABLE loan (title TEXT)",
+            """
+            tables: []
+            views:
+              unequal: SELECT g.*, 'g' AS kind FROM gift g UNION ALL SELECT 'l', l.* FROM loan l
+              equal: SELECT 0 AS n, g.*, 'g' AS kind FROM gift g UNION ALL SELECT 1, l.*, 'l' FROM loan l
+            """);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(
+        "offsets", "ALTER TABLE gift ADD donor TEXT; ALTER TABLE loan ADD donor TEXT");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .containsExactly("equal.n", "equal.title", "equal.kind");
+  }
+
+  @Test
+  void newLastColumnOfOneJoinedTableTakesNoAcceptedName() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "one_table",
+            "CREATE TABLE gift (title TEXT); CREATE TABLE loan (due TEXT)",
+            """
+            tables: []
+            views:
+              column_list: WITH c (t, d) AS (SELECT * FROM gift, loan) SELECT d FROM c
+              opposite: SELECT * FROM gift, loan UNION SELECT * FROM loan, gift
+              short_list: WITH c (t) AS (SELECT * FROM gift) SELECT t FROM c
+              same_order: SELECT * FROM gift, loan UNION SELECT * FROM gift, loan
+            """);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql("one_table", "ALTER TABLE gift ADD donor TEXT");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .containsExactly("same_order.title", "same_order.due", "short_list.t");
+  }
+
+  @Test
+  void columnNumberOverAShiftedWildcardIsWithheld() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "ordinal",
+            """
+            limited: SELECT * FROM loan ORDER BY 3 DESC LIMIT 1
+            unmoved: SELECT * FROM loan ORDER BY 2 LIMIT 1
+            """);
+    server.executeSql("ordinal", REPLACE_REMARK_SQL);
+    assertThat(listColumns(catalog.refreshLayout())).containsExactly("unmoved.id", "unmoved.title");
   }
 
   @Test

@@ -2,11 +2,13 @@ package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerquery.storage.catalog.AcceptedLayout.Entry;
@@ -89,6 +91,10 @@ final class AcceptanceFilter {
               table,
               selected,
               acceptsAll ? Map.of() : isNew ? inherited.sourceColumns() : previous.sourceColumns(),
+              // An edit that leaves a table in the database has not renamed it.
+              viewSql.isEmpty() || viewSql.equals(previous.viewSql())
+                  ? List.of()
+                  : storedTables.getNames(),
               reader);
     }
     entries.put(
@@ -107,18 +113,23 @@ final class AcceptanceFilter {
 
   /**
    * Removes from {@code selected} the columns that meant something else under {@code
-   * acceptedSources}, and returns the next {@link Entry#sourceColumns}.
+   * recordedSources}, and returns the next {@link Entry#sourceColumns}.
+   *
+   * @param unrenamedTables the tables that are known to have kept their names
    */
   private Map<String, List<String>> withholdReboundColumns(
       StoredTable view,
       List<TableColumn> selected,
-      Map<String, List<String>> acceptedSources,
+      Map<String, List<String>> recordedSources,
+      List<String> unrenamedTables,
       SchemaReader reader)
       throws SQLException {
     Map<String, List<String>> currentSources = reader.readSourceColumns(view);
-    if (acceptedSources.isEmpty() || currentSources.equals(acceptedSources)) {
+    if (recordedSources.isEmpty() || currentSources.equals(recordedSources)) {
       return currentSources;
     }
+    Map<String, List<String>> acceptedSources =
+        addRenamedSources(recordedSources, currentSources, unrenamedTables);
     Set<String> reboundNames = reader.findReboundColumns(view, acceptedSources);
     List<TableColumn> rebound =
         selected.stream().filter(column -> reboundNames.contains(column.column().name())).toList();
@@ -133,6 +144,35 @@ final class AcceptanceFilter {
                 columns,
                 (known, _) -> rebound.isEmpty() ? addNames(known, columns) : known));
     return Map.copyOf(nextSources);
+  }
+
+  /**
+   * Gives each source without a record that of a former source, over half of whose columns it has.
+   */
+  private static Map<String, List<String>> addRenamedSources(
+      Map<String, List<String>> recordedSources,
+      Map<String, List<String>> currentSources,
+      List<String> unrenamedTables) {
+    Map<String, List<String>> formerSources = new TreeMap<>(recordedSources);
+    formerSources
+        .keySet()
+        .removeIf(
+            source ->
+                StoredTables.findName(currentSources.keySet(), source) != null
+                    || unrenamedTables.contains(source));
+    Map<String, List<String>> sources = new HashMap<>(recordedSources);
+    currentSources.forEach(
+        (source, columns) -> {
+          if (StoredTables.findName(recordedSources.keySet(), source) == null) {
+            ToLongFunction<List<String>> commonCount =
+                known -> known.stream().filter(columns::contains).count();
+            formerSources.values().stream()
+                .filter(known -> 2 * commonCount.applyAsLong(known) > known.size())
+                .max(Comparator.comparingLong(commonCount))
+                .ifPresent(known -> sources.put(source, known));
+          }
+        });
+    return sources;
   }
 
   private static List<String> addNames(List<String> known, List<String> names) {

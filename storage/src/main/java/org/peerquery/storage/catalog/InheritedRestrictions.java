@@ -49,7 +49,7 @@ record InheritedRestrictions(Set<String> unacceptedNames, Map<String, List<Strin
 
   /**
    * Returns a view with the same SQL, or else a deleted view with a wildcard, most of whose columns
-   * are among {@code names}.
+   * are among {@code names}, or that read one of the same tables and has half of {@code names}.
    */
   private static Optional<Entry> findPredecessor(
       List<String> names,
@@ -65,7 +65,10 @@ record InheritedRestrictions(Set<String> unacceptedNames, Map<String, List<Strin
                   ? !entry.columns().isEmpty()
                   : !currentViewNames.contains(accepted.getKey())
                       && SelectList.hasWildcard(entry.viewSql())
-                      && 2 * countAccepted(names, entry) > entry.columns().size();
+                      && (2 * countAccepted(names, entry) > entry.columns().size()
+                          || (2 * countAccepted(names, entry) >= names.size()
+                              && entry.sourceColumns().keySet().stream()
+                                  .anyMatch(source -> containsWord(viewSql, source))));
             })
         .map(Map.Entry::getValue)
         .max(

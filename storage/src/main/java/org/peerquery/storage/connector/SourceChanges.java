@@ -41,10 +41,11 @@ public record SourceChanges(
 
   /**
    * Returns whether a column has moved in a wildcard that is read by position, as by a {@code
-   * UNION} or a list of column names, so that it can have the name of another column. A table that
-   * gains or loses its last column moves those of the next table in a join.
+   * UNION}, a list of column names or {@code GROUP BY 2}, so that it can replace another column. A
+   * table that gains or loses its last column moves those of the next table in a join.
    */
-  public boolean hasMisalignedWildcard(WidthProbe probe) throws SQLException {
+  public boolean hasMisalignedWildcard(WildcardSyntax syntax, WidthProbe probe)
+      throws SQLException {
     Map<String, List<Integer>> earlierIndexesBySource = new HashMap<>();
     Set<String> shiftedSources = new HashSet<>();
     Set<String> resizedSources = new HashSet<>();
@@ -65,6 +66,10 @@ public record SourceChanges(
             resizedSources.add(source);
           }
         });
+    if (hasChangedPrefix(earlierIndexesBySource, syntax.getMaxOrdinal())
+        || (syntax.hasUnequalBranches() && !resizedSources.isEmpty())) {
+      return true;
+    }
     if ((shiftedSources.isEmpty() && resizedSources.size() < 2)
         || !probe.compilesWithExtraColumns(List.of())) {
       return false;
@@ -76,14 +81,31 @@ public record SourceChanges(
       }
     }
     boolean areAligned =
-        positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
-            || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1;
+        !syntax.hasUnequalOffsets()
+            && (positionalSources.stream().map(earlierIndexesBySource::get).distinct().count() == 1
+                || positionalSources.stream().map(columnsBySource::get).distinct().count() == 1);
     if (Collections.disjoint(positionalSources, shiftedSources)) {
       // After a change in the width of only one source, the view is valid only with edited SQL.
       return !areAligned && positionalSources.stream().filter(resizedSources::contains).count() > 1;
     }
     // If the wildcards give the names themselves and still match, acceptance by name suffices.
     return !areAligned || !probe.compilesWithExtraColumns(positionalSources);
+  }
+
+  /** Returns whether the first {@code columnCount} columns of any source have changed. */
+  private boolean hasChangedPrefix(
+      Map<String, List<Integer>> earlierIndexesBySource, int columnCount) {
+    return earlierIndexesBySource.entrySet().stream()
+        .anyMatch(
+            source ->
+                !source.getValue().stream()
+                    .limit(columnCount)
+                    .toList()
+                    .equals(
+                        IntStream.range(0, getEarlierColumns(source.getKey()).size())
+                            .limit(columnCount)
+                            .boxed()
+                            .toList()));
   }
 
   /** A source without a record counts as unchanged. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -362,6 +363,88 @@ class AcceptanceTest {
     assertThat(listPublished(startView("v", sql))).isEmpty();
     startView("v", sql).acceptLayout();
     assertThat(listPublished(startView("v", sql))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '#',
+      textBlock =
+          """
+          true  | SELECT *, 'g' AS kind FROM gift UNION ALL SELECT 'l', * FROM loan
+          true  | SELECT kind FROM (SELECT g.*, CAST(max(1, 2) AS TEXT) AS kind FROM gift g UNION SELECT 'l', /* (, */ * FROM loan)
+          true  | SELECT *, 'g' AS kind FROM gift UNION ALL SELECT 'l', * FROM gift
+          false | SELECT *, CAST('g' AS TEXT) AS kind FROM (SELECT CAST('l' AS TEXT) AS origin, * FROM gift)
+          false | SELECT * FROM (SELECT CAST('g' AS TEXT) AS kind, * FROM gift UNION ALL SELECT 'l', * FROM loan)
+          false | SELECT CAST(1 AS INT) AS n, *, CAST('g' AS TEXT) AS kind FROM gift UNION ALL SELECT 2, *, 'l,' FROM loan
+          false | SELECT * FROM (SELECT *, CAST('g' AS TEXT) AS kind FROM gift UNION ALL SELECT *, 'l' FROM loan)
+          """)
+  void unionOfWildcardsIsWithheldOnlyAtUnequalOffsets(boolean isWithheld, String sql)
+      throws Exception {
+    executeSql(directory, "CREATE TABLE gift (title TEXT); CREATE TABLE loan (title TEXT)");
+    Catalog catalog = startView("v", sql);
+    List<String> columns = listPublished(catalog);
+    assertThat(columns).isNotEmpty();
+    executeSql(directory, "ALTER TABLE gift ADD donor TEXT; ALTER TABLE loan ADD donor TEXT");
+    assertThat(listPublished(catalog)).isEqualTo(isWithheld ? List.of() : columns);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT * FROM gift ORDER BY 2 DESC LIMIT 1
+          true  | SELECT title FROM (SELECT g.* FROM gift g GROUP BY title, 2)
+          true  | SELECT title FROM latest
+          false | SELECT * FROM gift ORDER BY 2
+          false | SELECT * FROM gift ORDER BY 1 LIMIT 2, 3
+          false | SELECT * FROM gift ORDER BY 2 * length(title) LIMIT 1
+          false | SELECT title, title AS copy FROM (SELECT * FROM gift) GROUP BY 1 ORDER BY 2 LIMIT 1
+          """)
+  void columnNumberIsWithheldOnlyIfItSelectsRowsByAnotherColumn(boolean isWithheld, String sql)
+      throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE gift (title TEXT, year INT); CREATE VIEW latest AS SELECT * FROM gift ORDER BY 2 LIMIT 1");
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE gift ADD price INT; ALTER TABLE gift DROP year");
+    assertThat(listPublished(catalog).contains("v.title")).isEqualTo(!isWithheld);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedSourceTableKeepsAReboundColumnWithheld(boolean isStoredView) throws Exception {
+    createLoanTable();
+    String sql =
+        "SELECT name, note FROM " + (isStoredView ? "joined" : "(SELECT * FROM person JOIN loan)");
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+    executeSql(directory, "ALTER TABLE person RENAME TO author");
+    String renamedSql = sql.replace("person", "author");
+    assertThat(listPublished(startView("v", renamedSql))).containsExactly("v.name");
+    assertThat(listPublished(startView("v", renamedSql))).containsExactly("v.name");
+    startView("v", renamedSql).acceptLayout();
+    assertThat(listPublished(startView("v", renamedSql))).containsExactly("v.name", "v.note");
+  }
+
+  @Test
+  @ExpectedToFail("both branches keep the same width, and SQLite has no types that show the shift")
+  void unionOfJoinsInOppositeOrderReadsNoNewColumn() throws Exception {
+    executeSql(directory, "CREATE TABLE loan (due TEXT)");
+    Catalog catalog = startView("v", "SELECT * FROM person, loan UNION SELECT * FROM loan, person");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).doesNotContain("v.due");
+  }
+
+  @Test
+  void renamedViewThatLosesMostOfItsColumnsAcceptsNoOther() throws Exception {
+    createLoanTable();
+    Catalog catalog = startView("v", "SELECT * FROM person JOIN loan");
+    executeSql(directory, "ALTER TABLE person ADD born TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name", "v.note", "v.remark");
+    assertThat(listPublished(startView("w", "SELECT * FROM person"))).containsExactly("w.name");
   }
 
   @Test

@@ -146,7 +146,9 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
 
   /**
    * Returns a query for the schema, the table, whether its name needs no schema, and the name of
-   * each readable column of the tables named in the list {@code namesSql}, in a fixed order.
+   * each readable column of the tables named in the list {@code namesSql}, in a fixed order. If the
+   * engine {@linkplain #hasRowValues has row values}, a fifth field is the SQL name of a stored
+   * view, or else empty.
    */
   String getSourceColumnsSql(String namesSql);
 

@@ -463,8 +463,13 @@ final class PostgresDialect implements Dialect {
 
   @Override
   public long readTableDigest(Connection connection, String name) throws SQLException {
-    return Jdbc.hashRows(
-        connection, getSchemaDigestSql("c.oid = to_regclass(quote_ident(?))"), name);
+    List<String> rows =
+        Jdbc.queryColumn(
+            connection, getSchemaDigestSql("c.oid = to_regclass(quote_ident(?))"), name);
+    long digest = Jdbc.hashText(1, String.join("\0", rows));
+    return rows.stream().anyMatch(row -> row.startsWith("view rule "))
+        ? RowValueSources.readSources(connection, quoteIdentifier(name)).extendDigest(digest)
+        : digest;
   }
 
   private static String getSchemaDigestSql(String relationConditionSql) {
@@ -475,6 +480,7 @@ final class PostgresDialect implements Dialect {
         UNION ALL SELECT concat_ws(',', c.relname, i.indexrelid, i.indisvalid) FROM relation c JOIN pg_index i ON i.indrelid = c.oid
         UNION ALL SELECT concat_ws(',', c.relname, k.oid) FROM relation c JOIN pg_constraint k ON k.conrelid = c.oid
         UNION ALL SELECT concat_ws(',', inhparent, inhrelid) FROM pg_inherits JOIN relation c ON c.oid = inhparent
+        UNION ALL SELECT 'view rule ' || r.xmin FROM relation c JOIN pg_rewrite r ON r.ev_class = c.oid AND r.ev_type = '1'
         UNION ALL SELECT extname FROM pg_extension
         ORDER BY 1
         """
@@ -484,7 +490,7 @@ final class PostgresDialect implements Dialect {
   @Override
   public String getSourceColumnsSql(String namesSql) {
     return """
-        SELECT n.nspname, c.relname, pg_table_is_visible(c.oid)::int, a.attname
+        SELECT n.nspname, c.relname, pg_table_is_visible(c.oid)::int, a.attname, CASE WHEN c.relkind IN ('v', 'm') AND has_schema_privilege(n.oid, 'USAGE') THEN c.oid::regclass::text ELSE '' END
         FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_attribute a ON a.attrelid = c.oid
         WHERE %s AND c.relname IN (%s) AND a.attnum > 0 AND NOT a.attisdropped AND has_column_privilege(c.oid, a.attnum, 'SELECT')
         ORDER BY n.nspname, c.relname, a.attnum

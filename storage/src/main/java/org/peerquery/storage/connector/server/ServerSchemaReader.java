@@ -44,6 +44,7 @@ final class ServerSchemaReader implements SchemaReader {
   private final Map<String, TableEntry> tables = new HashMap<>();
   private final Map<String, Long> digestsByFromSql = new HashMap<>();
   private final Map<String, List<ViewSource>> sourcesByFromSql = new HashMap<>();
+  private final Map<String, RowValueSources> rowSourcesByFromSql = new HashMap<>();
 
   ServerSchemaReader(
       Connection connection, Dialect dialect, long digest, List<String[]> tableRows) {
@@ -98,6 +99,10 @@ final class ServerSchemaReader implements SchemaReader {
             Jdbc.queryRows(connection, dialect.getIndexesSql(), name));
     digestsByFromSql.put(table.fromSql(), tableDigest);
     if (entry.view()) {
+      if (dialect.hasRowValues()) {
+        rowSourcesByFromSql.put(
+            table.fromSql(), RowValueSources.readSources(connection, table.fromSql()));
+      }
       return table;
     }
     return new StoredTable(
@@ -193,6 +198,7 @@ final class ServerSchemaReader implements SchemaReader {
         describeRelation(name, StoredTable.wrapView(sql), /* isView= */ true, List.of());
     List<ViewSource> sources = ViewSource.readSources(connection, dialect, view.fromSql());
     sourcesByFromSql.put(view.fromSql(), sources);
+    rowSourcesByFromSql.put(view.fromSql(), RowValueSources.mergeSources(sources));
     digestsByFromSql.put(view.fromSql(), ViewSource.computeDigest(sources));
     return view;
   }
@@ -208,10 +214,17 @@ final class ServerSchemaReader implements SchemaReader {
     return createBindings(view).findReboundColumns(sourceColumns);
   }
 
-  /** A stored view has no sources, since the server binds its names when it is created. */
+  /**
+   * A stored view has only the sources of row values, since the server binds its names when it is
+   * created.
+   */
   private ServerViewBindings createBindings(StoredTable view) {
     return new ServerViewBindings(
-        connection, dialect, view, sourcesByFromSql.getOrDefault(view.fromSql(), List.of()));
+        connection,
+        dialect,
+        view,
+        sourcesByFromSql.getOrDefault(view.fromSql(), List.of()),
+        rowSourcesByFromSql.getOrDefault(view.fromSql(), RowValueSources.NONE));
   }
 
   @Override

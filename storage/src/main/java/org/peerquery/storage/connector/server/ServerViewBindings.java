@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,15 +14,18 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.StoredTables;
 import org.peerquery.storage.connector.SourceChanges;
 import org.peerquery.storage.connector.SourceChanges.ColumnChange;
+import org.peerquery.storage.connector.WildcardSyntax;
 
 /**
  * Finds the columns of a view of {@code peer.yaml} that mean something else since its sources have
@@ -38,6 +42,14 @@ final class ServerViewBindings {
   private static final Pattern TABLE_ROW_VALUE = Pattern.compile("\\.\\*");
   private static final Pattern ROW_COUNT =
       Pattern.compile("(?iU)(?<![\\w$.])count\\s*\\(\\s*(\\w+|\"[^\"]+\")\\.\\*\\s*\\)");
+  private static final Pattern NAME_COUNT =
+      Pattern.compile("(?iU)(?<![\\w$.])count\\s*\\(\\s*(\\w+|\"[^\"]+\")\\s*\\)");
+  private static final Pattern WITH_QUERY_START =
+      Pattern.compile("(?i)\\bAS\\s*(?:MATERIALIZED\\s*)?\\((?=\\s*(?:SELECT|TABLE)\\b)");
+  private static final Pattern ANY_LINE = Pattern.compile("");
+  private static final Pattern SELECTED_WILDCARD =
+      Pattern.compile("(?U)(?:(?:\\w++|\"[^\"]++\")\\.)*+(?<!\\()\\*");
+  private static final Pattern TABLE_COMMAND = Pattern.compile("(?i)\\bTABLE\\b");
   private static final Pattern NATURAL_JOIN = Pattern.compile("(?i)\\bNATURAL\\b");
   private static final Pattern SET_OPERATOR = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
   private static final Pattern WILDCARD = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\bTABLE\\b");
@@ -56,12 +68,18 @@ final class ServerViewBindings {
   private final Dialect dialect;
   private final StoredTable view;
   private final List<ViewSource> sources;
+  private final RowValueSources rowSources;
 
   /** Whether all sources are shadowed by constant rows, which need no privilege. */
   private boolean usesConstantRows;
 
   ServerViewBindings(
-      Connection connection, Dialect dialect, StoredTable view, List<ViewSource> sources) {
+      Connection connection,
+      Dialect dialect,
+      StoredTable view,
+      List<ViewSource> sources,
+      RowValueSources rowSources) {
+    this.rowSources = rowSources;
     this.connection = connection;
     this.dialect = dialect;
     this.view = view;
@@ -69,6 +87,12 @@ final class ServerViewBindings {
   }
 
   Map<String, List<String>> getColumnsBySource() {
+    Map<String, List<String>> columnsBySource = getColumnsByNamedSource();
+    columnsBySource.putAll(rowSources.columnsBySource());
+    return columnsBySource;
+  }
+
+  private Map<String, List<String>> getColumnsByNamedSource() {
     Map<String, List<String>> columnsBySource = new TreeMap<>();
     sources.forEach(source -> columnsBySource.put(source.getKey(), source.columns()));
     return columnsBySource;
@@ -77,8 +101,13 @@ final class ServerViewBindings {
   /** Returns the view's columns that had another meaning when its sources had those columns. */
   Set<String> findReboundColumns(Map<String, List<String>> earlierColumnsBySource)
       throws SQLException {
-    SourceChanges sourceChanges = new SourceChanges(getColumnsBySource(), earlierColumnsBySource);
-    if (sourceChanges.hasMisalignedWildcard(this::compilesWithExtraColumns)) {
+    SourceChanges sourceChanges =
+        new SourceChanges(getColumnsByNamedSource(), earlierColumnsBySource);
+    Set<String> widenedSources = rowSources.findWidenedSources(earlierColumnsBySource);
+    if (!Collections.disjoint(widenedSources, rowSources.materializedSources())
+        || sourceChanges.hasMisalignedWildcard(
+            new WildcardSyntax(List.of(view.fromSql())), this::compilesWithExtraColumns)
+        || hasWidthDependentColumn(sourceChanges.listChanges())) {
       return Set.copyOf(StoredTables.listColumnNames(view));
     }
     List<ColumnChange> changes =
@@ -88,7 +117,10 @@ final class ServerViewBindings {
                     containsPattern(NATURAL_JOIN)
                         || containsPattern(Dialect.compileNamePattern(List.of(change.column()))))
             .toList();
-    Set<String> rebound = replaceRowCounts().findWidenedRowValues(sourceChanges.listChanges());
+    Set<String> rebound = removeUnreadRowValues().findWidenedRowValues(sourceChanges.listChanges());
+    if (!widenedSources.isEmpty()) {
+      rebound.addAll(listColumnsWithRowValues());
+    }
     if (changes.isEmpty()) {
       return rebound;
     }
@@ -110,19 +142,49 @@ final class ServerViewBindings {
         : rebound;
   }
 
+  /** Returns the columns whose plan has a row value, or is unavailable. */
+  private List<String> listColumnsWithRowValues() throws SQLException {
+    List<String> columns = new ArrayList<>();
+    for (String column : StoredTables.listColumnNames(view)) {
+      String columnSql = dialect.quoteIdentifier(column);
+      if (hasPlanMatch(columnSql, ROW_VALUE) || !hasPlanMatch(columnSql, ANY_LINE)) {
+        columns.add(column);
+      }
+    }
+    return columns;
+  }
+
   /**
-   * Returns the bindings of the view with {@code count(*)} for each {@code count(t.*)}, which has a
-   * row value in its plan but reads no column.
+   * Returns the bindings of a view that reads the same columns, and whose plan shows no others. It
+   * has {@code count(*)} for each count of a row value, and materializes no {@code WITH} query.
    */
-  private ServerViewBindings replaceRowCounts() throws SQLException {
-    String fromSql = ROW_COUNT.matcher(view.fromSql()).replaceAll("count(*)");
-    if (fromSql.equals(view.fromSql()) || explainQuery("SELECT * FROM " + fromSql) == null) {
+  private ServerViewBindings removeUnreadRowValues() throws SQLException {
+    if (!dialect.hasRowValues() || sources.isEmpty() || !hasPlanMatch("*", ROW_VALUE)) {
       return this;
     }
+    String fromSql = view.fromSql();
+    List<String> plan = explainQuery("SELECT * FROM " + fromSql);
+    for (MatchResult count : NAME_COUNT.matcher(fromSql).results().toList().reversed()) {
+      // The plan stays the same only if the name is that of a table, and not of a column.
+      String rowCountSql = new StringBuilder(fromSql).insert(count.end(1), ".*").toString();
+      if (Objects.equals(plan, explainQuery("SELECT * FROM " + rowCountSql))) {
+        fromSql = rowCountSql;
+      }
+    }
+    fromSql = replaceIfValid(fromSql, ROW_COUNT, "count(*)");
+    fromSql = replaceIfValid(fromSql, WITH_QUERY_START, "AS NOT MATERIALIZED (");
     StoredTable rewrittenView =
         new StoredTable(
             view.name(), true, fromSql, view.columns(), List.of(), List.of(), view.signature());
-    return new ServerViewBindings(connection, dialect, rewrittenView, sources);
+    return new ServerViewBindings(connection, dialect, rewrittenView, sources, rowSources);
+  }
+
+  private String replaceIfValid(String fromSql, Pattern pattern, String replacement)
+      throws SQLException {
+    String replacedSql = pattern.matcher(fromSql).replaceAll(replacement);
+    return replacedSql.equals(fromSql) || explainQuery("SELECT * FROM " + replacedSql) == null
+        ? fromSql
+        : replacedSql;
   }
 
   /** Returns the columns that read an added column in a row value, such as {@code to_jsonb(t)}. */
@@ -255,32 +317,98 @@ final class ServerViewBindings {
     }
     List<String> signature = readSignature(sourceKeys, 0);
     if (signature == null) {
-      return !containsPattern(WILDCARD) || !containsPattern(SET_OPERATOR);
+      return !containsPattern(WILDCARD)
+          || !containsPattern(SET_OPERATOR)
+          || acceptsWiderWildcards();
     }
     int maxWidth = sources.stream().mapToInt(source -> source.columns().size()).max().orElse(1);
     return signature.equals(readSignature(sourceKeys, Math.min(maxWidth, MAX_EXTRA_COLUMNS)));
   }
 
+  /**
+   * Returns whether the view is valid with both widths of a changed source, although a new last
+   * column takes the name of another. That needs a {@code UNION} that reads the source in each
+   * branch, or a list of fewer names than columns. Only the types of PostgreSQL show it.
+   */
+  private boolean hasWidthDependentColumn(List<ColumnChange> changes) throws SQLException {
+    List<String> sourceKeys = changes.stream().map(ColumnChange::source).distinct().toList();
+    if (sourceKeys.isEmpty() || !dialect.hasRowValues() || !containsPattern(WILDCARD)) {
+      return false;
+    }
+    List<String> signature = readSignature(sourceKeys, 0);
+    Function<ViewSource, List<String>> earlierItems =
+        source ->
+            Stream.concat(
+                    listEarlierColumns(source, changes).stream(),
+                    changes.stream()
+                        .filter(
+                            change -> !change.isAdded() && change.source().equals(source.getKey()))
+                        .map(change -> "NULL AS " + dialect.quoteIdentifier(change.column())))
+                .toList();
+    Function<ViewSource, List<String>> widerItems =
+        source -> {
+          List<String> items = new ArrayList<>(listColumns(source));
+          items.add(
+              listEarlierColumns(source, changes).size(),
+              dialect.getPlaceholderSql() + " AS peerquery_extra_" + sources.indexOf(source));
+          return items;
+        };
+    return signature != null
+        && readSignature("1", sourceKeys, earlierItems) != null
+        && !signature.equals(readSignature(formatColumnList(), sourceKeys, widerItems));
+  }
+
+  /** Returns whether the view keeps its columns with an extra item before any one wildcard. */
+  private boolean acceptsWiderWildcards() throws SQLException {
+    if (!dialect.hasRowValues() || containsPattern(TABLE_COMMAND)) {
+      return false;
+    }
+    String columnsSql = formatColumnList();
+    for (MatchResult wildcard : SELECTED_WILDCARD.matcher(view.fromSql()).results().toList()) {
+      String sql =
+          "SELECT %s FROM %s LIMIT 0"
+              .formatted(
+                  columnsSql,
+                  new StringBuilder(view.fromSql())
+                      .insert(
+                          wildcard.start(),
+                          " " + dialect.getPlaceholderSql() + " AS peerquery_extra, "));
+      if (!view.signature()
+          .equals(runProbe(() -> ServerSchemaReader.readQuerySignature(connection, sql)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String formatColumnList() {
+    return StoredTables.listColumnNames(view).stream()
+        .map(dialect::quoteIdentifier)
+        .collect(Collectors.joining(", "));
+  }
+
   private @Nullable List<String> readSignature(List<String> sourceKeys, int extraColumnCount)
       throws SQLException {
-    String sql =
-        formatShadowedSelect(
-            StoredTables.listColumnNames(view).stream()
-                .map(dialect::quoteIdentifier)
-                .collect(Collectors.joining(", ")),
-            sourceKeys,
-            source -> {
-              List<String> items = new ArrayList<>();
-              IntStream.range(0, extraColumnCount)
-                  .mapToObj(
-                      index ->
-                          "%s AS peerquery_extra_%s_%s"
-                              .formatted(
-                                  dialect.getPlaceholderSql(), sources.indexOf(source), index))
-                  .forEach(items::add);
-              items.addAll(listColumns(source));
-              return items;
-            });
+    return readSignature(
+        formatColumnList(),
+        sourceKeys,
+        source -> {
+          List<String> items = new ArrayList<>();
+          IntStream.range(0, extraColumnCount)
+              .mapToObj(
+                  index ->
+                      "%s AS peerquery_extra_%s_%s"
+                          .formatted(dialect.getPlaceholderSql(), sources.indexOf(source), index))
+              .forEach(items::add);
+          items.addAll(listColumns(source));
+          return items;
+        });
+  }
+
+  private @Nullable List<String> readSignature(
+      String columnsSql, List<String> sourceKeys, Function<ViewSource, List<String>> itemsFunction)
+      throws SQLException {
+    String sql = formatShadowedSelect(columnsSql, sourceKeys, itemsFunction);
     return runProbe(() -> ServerSchemaReader.readQuerySignature(connection, sql + " LIMIT 0"));
   }
 

@@ -16,8 +16,14 @@ import org.peerquery.storage.connector.Jdbc;
  * A table or stored view whose name occurs in the SQL of a view of {@code peer.yaml}.
  *
  * @param isVisible whether its name needs no schema
+ * @param rowSources for a stored view, the tables whose whole rows it reads
  */
-record ViewSource(String schema, String table, boolean isVisible, List<String> columns) {
+record ViewSource(
+    String schema,
+    String table,
+    boolean isVisible,
+    List<String> columns,
+    RowValueSources rowSources) {
   /** Strings and comments are not skipped, so that no dialect's quoting can hide a name. */
   private static final List<Pattern> NAME_PATTERNS =
       List.of(
@@ -41,12 +47,17 @@ record ViewSource(String schema, String table, boolean isVisible, List<String> c
     String sql = dialect.getSourceColumnsSql("?" + ", ?".repeat(names.size() - 1));
     Map<List<String>, ViewSource> sources = new LinkedHashMap<>();
     for (String[] row : Jdbc.queryRows(connection, sql, names.toArray(String[]::new))) {
-      sources
-          .computeIfAbsent(
-              List.of(row[0], row[1]),
-              _ -> new ViewSource(row[0], row[1], row[2].equals("1"), new ArrayList<>()))
-          .columns()
-          .add(row[3]);
+      List<String> key = List.of(row[0], row[1]);
+      ViewSource source = sources.get(key);
+      if (source == null) {
+        RowValueSources rowSources =
+            dialect.hasRowValues() && !row[4].isEmpty()
+                ? RowValueSources.readSources(connection, row[4])
+                : RowValueSources.NONE;
+        source = new ViewSource(row[0], row[1], row[2].equals("1"), new ArrayList<>(), rowSources);
+        sources.put(key, source);
+      }
+      source.columns().add(row[3]);
     }
     return sources.values().stream()
         .filter(source -> source.isVisible || source.compileQualifier().matcher(viewSql).find())

@@ -20,6 +20,7 @@ import org.peerquery.storage.catalog.StoredTables;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.SourceChanges;
 import org.peerquery.storage.connector.SourceChanges.ColumnChange;
+import org.peerquery.storage.connector.WildcardSyntax;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.core.Codes;
 
@@ -93,8 +94,12 @@ final class ViewBindings {
         comparedColumns.keySet().removeAll(definitionsBySource.keySet());
       }
       SourceChanges sourceChanges = new SourceChanges(comparedColumns, earlierColumnsBySource);
+      List<String> sqls = new ArrayList<>(List.of(view.fromSql()));
+      if (expandsViews) {
+        sqls.addAll(definitionsBySource.values());
+      }
       if (sourceChanges.hasMisalignedWildcard(
-          sources -> compilesWithExtraColumns(sources, expandsViews))) {
+          new WildcardSyntax(sqls), sources -> compilesWithExtraColumns(sources, expandsViews))) {
         return Set.copyOf(StoredTables.listColumnNames(view));
       }
       List<ColumnChange> changes =
