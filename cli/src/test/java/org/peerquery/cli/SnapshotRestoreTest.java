@@ -163,6 +163,33 @@ class SnapshotRestoreTest {
     assertSuspension();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveBackupPublishesOnlyOnCommandAfterALeaveAndARecovery(boolean leavesBeforeRecovery)
+      throws IOException {
+    backUpLiveMember(true);
+    if (leavesBeforeRecovery) {
+      network.killPeer("gotha");
+      checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+      joinPeer("gotha");
+      network.waitUntilReady("gotha");
+    }
+    backUpState("bonn");
+    switchToSnapshots();
+    swapState("gotha");
+    recoverVoter(1);
+
+    if (leavesBeforeRecovery) {
+      network.startPeer("gotha");
+    } else {
+      checkSuccess(network.callPeer("bonn", "peer expel gotha --mappings keep"));
+      joinPeer("gotha");
+    }
+    assertSuspension();
+    checkSuccess(network.callPeer("gotha", "peer publish"));
+    waitUntil("gotha has published", this::hasGothaRow);
+  }
+
   @Test
   @ExpectedToFail("a state directory that has never run looks like that of a new member")
   void backupFromBeforeTheFirstStartThatJoinsAgainPublishesOnlyOnCommand() throws IOException {

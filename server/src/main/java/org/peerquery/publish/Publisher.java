@@ -407,14 +407,16 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code peer recover} has returned to a time at which this member was live. If
-   * this disk has not run since the recovery, it may be a backup from that time too.
+   * Returns whether {@code peer recover} has returned to a time at which this member had no
+   * snapshot. If this disk has not run since the recovery, it may be a backup from that time too.
+   * The manifest of a leave does not rule that out, since the recovered log can lack publishes.
    */
   private boolean isSwitchLost(@Nullable Manifest manifest) {
     long dataVersion = registry.getLocalManifests().dataVersion();
+    boolean isLeave = manifest != null && manifest.requestId() == 0;
     return publishesSnapshots
-        && (log.hasCommittedSnapshot() || log.hasRunBeforeRecovery(dataVersion))
-        && (manifest == null || (!manifest.hasSnapshot() && manifest.requestId() != 0))
+        && ((log.hasCommittedSnapshot() && !isLeave) || log.hasRunBeforeRecovery(dataVersion))
+        && (manifest == null || !manifest.hasSnapshot())
         && dataVersion >= Manifests.RECOVERY_GAP;
   }
 
