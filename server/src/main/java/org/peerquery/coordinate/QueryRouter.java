@@ -16,6 +16,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.registry.GraphSource;
@@ -167,6 +168,12 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             (written, failure) -> {
               if (failure == null) {
                 response.complete(written);
+              } else if (isLayoutUnsaved(call, failure)) {
+                response.completeExceptionally(
+                    new PeerQueryException(
+                        ErrorCode.UNAVAILABLE,
+                        "this member's layout is not saved yet; retry once it has read its database or published its first snapshot",
+                        failure));
               } else {
                 response.completeExceptionally(
                     FailureDiagnosis.diagnoseFailure(
@@ -174,6 +181,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               }
             });
     return outcome;
+  }
+
+  /** A graph lacks a member from its join until its first layout or snapshot is saved. */
+  private boolean isLayoutUnsaved(QueryCall call, Throwable failure) {
+    String asker = call.request().asker();
+    return getErrorCode(failure) == ErrorCode.NOT_FOUND
+        && call.body().version().isEmpty()
+        && MappingGraph.isNonMemberError(failure, asker)
+        && addressBook.findMember(asker) != null;
   }
 
   @Override

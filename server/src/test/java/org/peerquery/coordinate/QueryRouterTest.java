@@ -78,6 +78,14 @@ final class QueryRouterTest {
   }
 
   @Test
+  void memberWithoutASavedLayoutIsUnavailableUnlessTheQueryNamesAVersion() {
+    asker.graphs.latestGraph =
+        new MappingGraph(2, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
+    assertFailure(submitBody(BODY.replace("}", ", \"version\": 2}")), ErrorCode.NOT_FOUND);
+  }
+
+  @Test
   void onlyAPeerWithoutCoordinatorsWaitsForTheGraph() throws Exception {
     asker.graphs.confirmation = new CompletableFuture<>();
     CompletableFuture<?> preparation =
