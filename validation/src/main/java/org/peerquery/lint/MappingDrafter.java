@@ -163,11 +163,13 @@ public final class MappingDrafter {
     }
     Column key = target.getColumn(keyId);
     List<Column> referencedKey = listReferencedColumns(source, from, sourceParent);
-    // The row's own value, such as an item's number, has the name of the key but is no link to it.
+    Column sourceKey = NameMatcher.findColumn(sourceParent, key.name());
+    // If the source links the tables otherwise, match may be the row's own value, such as an item's
+    // number, or reference another key.
     if (!referencedKey.isEmpty()
-        && match.referencedTable() == null
-        && match.equals(NameMatcher.findColumn(from, key.name()))
-        && NameMatcher.findColumn(sourceParent, key.name()) != null) {
+        && sourceKey != null
+        && !NameMatcher.locateColumn(source, sourceParent, sourceKey)
+            .equals(source.findReference(NameMatcher.locateColumn(source, from, match)))) {
       return true;
     }
     Set<Column> copiedKey = new HashSet<>();

@@ -107,6 +107,36 @@ class MappingDrafterTest {
     assertThat(draftItemRule(target, target)).contains("s.code");
   }
 
+  @Test
+  void fillsNoForeignKeyFromAColumnThatDoesNotReferenceTheLinkedParent() {
+    Layout keyed = createKeyedLayout(List.of("code"));
+    Column link = createTextColumn("parent", "folder");
+    Layout renamed = replaceItemColumns(keyed, createTextColumn("shelfmark", "folder"));
+    Layout ownValue = replaceItemColumns(keyed, link, createTextColumn("shelfmark", null));
+    Layout otherParent = replaceItemColumns(keyed, link, createTextColumn("code", "shelf"));
+    assertThat(draftItemRule(ownValue, renamed)).doesNotContain("s.shelfmark");
+    assertThat(draftItemRule(otherParent, keyed)).doesNotContain("s.code");
+    assertThat(draftItemRule(renamed, renamed)).contains("s.shelfmark");
+  }
+
+  private static Column createTextColumn(String name, String referencedTable) {
+    String referencedColumn = referencedTable == null ? null : "code";
+    return new Column(
+        name, ValueType.TEXT, false, false, false, referencedTable, referencedColumn, false, null);
+  }
+
+  /**
+   * Returns the folder of {@code layout}, an item with {@code columns}, and a table shelf(code).
+   */
+  private static Layout replaceItemColumns(Layout layout, Column... columns) {
+    Table folder = layout.tables().getFirst();
+    return new Layout(
+        List.of(
+            folder,
+            new Table("shelf", folder.columns(), folder.primaryKey(), List.of(), null, null),
+            new Table("item", List.of(columns), List.of(), List.of(), null, null)));
+  }
+
   private static String draftItemRule(Layout source, Layout target) {
     String draft = MappingDrafter.draftMapping("a", source, "b", target);
     return draft.substring(draft.indexOf("INSERT INTO b.item"));
