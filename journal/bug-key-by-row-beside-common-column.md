@@ -6,7 +6,7 @@
 - **Fix:** Only the columns of joined rows must differ, if each rule of the key writes its own table. Without that condition, keys of institutions in two generated mappings got clause 2.
 - **Changed answers:** Saved mappings with `SET KEYS BY ROW` and such a key keep those rows apart. The clauses and compiled rules of 2,422 generated and example mappings are unchanged.
 - **Left:** Two rules that write the same column of one joined table, under different filters such as a role. Keys of institutions in generated mappings also have a joined column in common, and must group by value, so a wider rule was
-  [rejected before](bug-joined-key-groups-by-value.md); comparing the filters was not tried. `CaseFilesTest.keyByRowKeepsRolesOfOneJoinedTableApart` is expected to fail. Make the key from the letter's primary key.
+  [rejected before](bug-joined-key-groups-by-value.md). [A later fix](bug-key-by-row-between-roles.md) compares the filters.
 - **Test:** The case `key_by_row_beside_common_column`.
 - **Script:** `explore_joined_variants.py` on processes gave 20 crossed pairs for this form before, and gives none now.
 - **Cost:** Not timed.

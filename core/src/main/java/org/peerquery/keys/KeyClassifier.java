@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
@@ -22,6 +23,30 @@ import org.peerquery.model.Table;
  */
 public final class KeyClassifier {
   private static final int MAX_LOOKUP_ATTRIBUTES = 2;
+
+  /** The source columns that one use writes beside its key, and the conditions on their rows. */
+  private record Projection(
+      int ruleIndex,
+      int targetTableIndex,
+      Set<KeyUse.RowColumn> columns,
+      Map<KeyUse.RowColumn, Object> requiredValues,
+      Map<KeyUse.RowColumn, Set<Object>> joinConditions) {
+    boolean overlapsRows(Projection other) {
+      return requiredValues.entrySet().stream()
+          .allMatch(
+              entry ->
+                  entry
+                      .getValue()
+                      .equals(other.requiredValues.getOrDefault(entry.getKey(), entry.getValue())));
+    }
+
+    /** Returns whether each use selects the row of {@code column} by a condition of its own. */
+    boolean hasOtherRole(KeyUse.RowColumn column, Projection other) {
+      Set<Object> conditions = joinConditions.getOrDefault(column, Set.of());
+      Set<Object> otherConditions = other.joinConditions.getOrDefault(column, Set.of());
+      return !conditions.containsAll(otherConditions) && !otherConditions.containsAll(conditions);
+    }
+  }
 
   private final KeyMode keyMode;
   private final Layout sourceLayout;
@@ -67,7 +92,7 @@ public final class KeyClassifier {
     boolean ambiguous =
         keyMode != KeyMode.BY_VALUE
             && clause == KeyClause.VALUE
-            && groups.stream().anyMatch(this::isAmbiguous);
+            && groups.stream().anyMatch(group -> isAmbiguous(group, uses));
     return new MappingKey(label, describeKey(uses), clause, ambiguous, groups);
   }
 
@@ -92,7 +117,7 @@ public final class KeyClassifier {
     }
     Predicate<List<KeyUse>> qualifies =
         keyMode == KeyMode.BY_ROW
-            ? group -> splitsRow(group) || splitsColumns(group, true) || linksDisjointColumns(group)
+            ? group -> splitsRow(group) || splitsJoinedRows(group)
             : group -> splitsRow(group) && !spreadsRecord(group);
     if (!groups.stream().allMatch(qualifies)) {
       return KeyClause.VALUE;
@@ -128,48 +153,60 @@ public final class KeyClassifier {
     return hasColumnPair(
         group,
         includesJoinedRows,
-        (columns, others) ->
-            !columns.containsAll(others)
-                && columns.stream()
-                    .anyMatch(column -> column.keyRowIndex() >= 0 && !others.contains(column)));
+        (each, other) ->
+            !each.columns.containsAll(other.columns)
+                && each.columns.stream()
+                    .anyMatch(
+                        column -> column.keyRowIndex() >= 0 && !other.columns.contains(column)));
+  }
+
+  /** Returns whether only the key links two written columns, of its rows or of joined ones. */
+  private boolean splitsJoinedRows(List<KeyUse> group) {
+    return splitsColumns(group, true) || linksDisjointColumns(group);
   }
 
   /**
    * Returns whether two rules make the key from the same shared columns, and write other columns of
-   * joined rows, but none of those in common. They can share columns of the key's rows only if each
-   * use writes its own table, since rules for one table are alternatives.
+   * joined rows, but none of those in common. They can share columns of the key's rows only if they
+   * write different tables or one column in two roles, since other rules are alternatives. Roles in
+   * one table do not count if they only relate a key that stands for its value to another key.
    */
   private boolean linksDisjointColumns(List<KeyUse> group) {
-    boolean writesDistinctTables =
-        group.stream().map(use -> use.rule().targetTableIndex()).distinct().count() == group.size();
+    boolean relatesEntities =
+        standsForValue(group) && group.stream().anyMatch(this::writesOtherKey);
     return hasColumnPair(
         group,
         true,
-        (columns, others) -> {
-          List<KeyUse.RowColumn> joinedColumns =
-              columns.stream().filter(column -> column.keyRowIndex() < 0).toList();
-          return !joinedColumns.isEmpty()
-              && others.stream().anyMatch(column -> column.keyRowIndex() < 0)
-              && Collections.disjoint(writesDistinctTables ? joinedColumns : columns, others);
-        });
+        (each, other) ->
+            each.ruleIndex != other.ruleIndex
+                && !each.joinConditions.isEmpty()
+                && !other.joinConditions.isEmpty()
+                && each.joinConditions.keySet().stream()
+                    .filter(other.columns::contains)
+                    .allMatch(column -> each.hasOtherRole(column, other))
+                && (each.targetTableIndex != other.targetTableIndex
+                    || Collections.disjoint(each.columns, other.columns)
+                    || (!relatesEntities
+                        && !Collections.disjoint(each.joinConditions.keySet(), other.columns))));
+  }
+
+  private boolean writesOtherKey(KeyUse use) {
+    List<Expression> outputs = use.getSelect().outputs();
+    return IntStream.range(0, outputs.size())
+        .filter(
+            column ->
+                column != use.column() && !(outputs.get(column) instanceof Expression.Literal))
+        .anyMatch(
+            column ->
+                outputs.get(column) instanceof Expression.MakeKey
+                    || linkedColumns.contains(new ColumnId(use.rule().targetTableIndex(), column)));
   }
 
   /** Tests the written columns of each two uses whose filters admit the same rows of the key. */
   private boolean hasColumnPair(
       List<KeyUse> group,
       boolean includesJoinedRows,
-      BiPredicate<Set<KeyUse.RowColumn>, Set<KeyUse.RowColumn>> predicate) {
-    record Projection(Set<KeyUse.RowColumn> columns, Map<KeyUse.RowColumn, Object> requiredValues) {
-      boolean overlapsRows(Projection other) {
-        return requiredValues.entrySet().stream()
-            .allMatch(
-                entry ->
-                    entry
-                        .getValue()
-                        .equals(
-                            other.requiredValues.getOrDefault(entry.getKey(), entry.getValue())));
-      }
-    }
+      BiPredicate<Projection, Projection> predicate) {
     if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout)) {
       return false;
     }
@@ -178,17 +215,17 @@ public final class KeyClassifier {
             .map(
                 use ->
                     new Projection(
-                        use.collectWrittenColumns(includesJoinedRows), use.collectRequiredValues()))
-            .distinct()
+                        use.ruleIndex(),
+                        use.rule().targetTableIndex(),
+                        use.collectWrittenColumns(includesJoinedRows),
+                        use.collectRequiredValues(),
+                        use.collectJoinConditions()))
             .toList();
     return projections.stream()
         .anyMatch(
             each ->
                 projections.stream()
-                    .anyMatch(
-                        other ->
-                            predicate.test(each.columns, other.columns)
-                                && each.overlapsRows(other)));
+                    .anyMatch(other -> predicate.test(each, other) && each.overlapsRows(other)));
   }
 
   /** Returns whether the exception for attribute-value sources applies. */
@@ -263,10 +300,25 @@ public final class KeyClassifier {
     return targetKeys.stream().distinct().count() == 1;
   }
 
-  private boolean isAmbiguous(List<KeyUse> group) {
+  /**
+   * Returns whether the key stands for its value in the target, like a person for a name: it is a
+   * natural key without {@code peer_scoped}, or one rule writes a row that holds just that value.
+   */
+  private boolean standsForValue(List<KeyUse> uses) {
+    return uses.stream()
+        .anyMatch(
+            use ->
+                use.writesOnlyKeyValue()
+                    || (!use.isMakeKey() && !scopedColumns.contains(use.getTargetColumn())));
+  }
+
+  private boolean isAmbiguous(List<KeyUse> group, List<KeyUse> uses) {
     KeyUse use = group.getFirst();
     List<ColumnId> columns = use.listSourceColumns();
-    if (identifiesRow(use) || !(splitsRow(group) || splitsColumns(group, false))) {
+    if (identifiesRow(use)
+        || !(splitsRow(group)
+            || splitsColumns(group, false)
+            || (!standsForValue(uses) && splitsJoinedRows(group)))) {
       return false;
     }
     boolean splitsParent =

@@ -2,6 +2,7 @@ package org.peerquery.keys;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -226,6 +227,61 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
         .map(this::locateColumn)
         .filter(column -> includesJoinedRows || column.keyRowIndex() >= 0)
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns, for each written column of a row that the arguments do not read, the conditions that
+   * select that row, such as a role or a foreign key. They compare between the uses of one key.
+   */
+  Map<RowColumn, Set<Object>> collectJoinConditions() {
+    Map<RowColumn, Set<Object>> conditions = new HashMap<>();
+    for (Expression.ColumnRef column : Expressions.listColumns(listAttributes())) {
+      if (locateColumn(column).keyRowIndex() < 0) {
+        conditions
+            .computeIfAbsent(locateColumn(column), _ -> new HashSet<>())
+            .addAll(collectJoinConditions(column.fromIndex()));
+      }
+    }
+    return conditions;
+  }
+
+  /**
+   * Returns the signatures of the conjuncts that read the entry {@code fromIndex}, or an entry that
+   * is joined to it without a row of the key. That of an equality is the set of its sides.
+   */
+  private Set<Object> collectJoinConditions(int fromIndex) {
+    List<Integer> keyIndexes = Expressions.listFromIndexes(getArguments());
+    List<Integer> joinedIndexes = new ArrayList<>(List.of(fromIndex));
+    Set<Object> signatures = new HashSet<>();
+    for (int index = 0; index < joinedIndexes.size(); index++) {
+      for (Condition conjunct : Conditions.listConjuncts(getSelect())) {
+        List<Expression> operands = Conditions.listOperands(conjunct);
+        List<Integer> readIndexes = Expressions.listFromIndexes(operands);
+        if (readIndexes.contains(joinedIndexes.get(index))
+            && !(conjunct instanceof Condition.NotNull)) {
+          signatures.add(
+              conjunct instanceof Condition.Equal
+                  ? Set.copyOf(computeSignature(operands))
+                  : Conditions.mapOperands(
+                      conjunct, operand -> computeSignature(List.of(operand)).getFirst()));
+          for (int readIndex : readIndexes) {
+            if (!keyIndexes.contains(readIndex) && !joinedIndexes.contains(readIndex)) {
+              joinedIndexes.add(readIndex);
+            }
+          }
+        }
+      }
+    }
+    return signatures;
+  }
+
+  /** Returns whether the rule writes the columns of this key as values, and no other column. */
+  boolean writesOnlyKeyValue() {
+    List<Expression> values =
+        getSelect().outputs().stream()
+            .filter(output -> !(output instanceof Expression.MakeKey))
+            .toList();
+    return listAttributes().isEmpty() && !Expressions.listColumns(values).isEmpty();
   }
 
   /** Returns, by column, the literals that the rule requires in the key's source rows. */

@@ -77,10 +77,17 @@ final class CaseFilesTest {
   }
 
   @Test
-  @ExpectedToFail("rules that write the same joined column do not count as a split of the row")
-  void keyByRowKeepsRolesOfOneJoinedTableApart() {
+  @ExpectedToFail("the same rules key a person by name, who must group by value")
+  void keyByRowKeepsRolesApartThatRelateTwoKeys() {
     assertCompleteRows(
-        CaseFile.readCase(Path.of("testing/cases/open/key_by_row_between_roles.json")));
+        CaseFile.readCase(Path.of("testing/cases/open/key_by_row_between_related_keys.json")));
+  }
+
+  @Test
+  @ExpectedToFail("a saved mapping stays in force, and its ambiguous key groups by value")
+  void ambiguousKeyOfASavedMappingCrossesNoRows() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_ambiguous_saved_before_refusal.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {

@@ -14,6 +14,8 @@ final class KeyCheckTest {
       INSERT INTO n.writer (item_id, name) SELECT MAKE_KEY('item', mark), sender FROM a.letter
       """;
   private static final String AMBIGUOUS = SPLIT_BY_SHELFMARK.formatted("WHERE place = 'Jena'");
+  private static final String BOX_RULE =
+      "INSERT INTO q.box SELECT MAKE_KEY('box', l.box), l.box FROM p.letter l";
 
   private final TestGraph graph =
       new TestGraph()
@@ -50,19 +52,51 @@ final class KeyCheckTest {
   }
 
   @Test
-  @ExpectedToFail("the same form also keys an entity by its name, so only the sample checks it")
   void refusesAKeyThatAloneLinksColumnsOfJoinedRows() {
+    String rules = addBoxPeers();
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
+    assertThat(graph.saveMapping("SET KEYS BY ROW;" + rules)).isEmpty();
+    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + rules)).isEmpty();
+  }
+
+  @Test
+  void refusesAKeyThatAloneLinksAColumnOfItsRowToAJoinedOne() {
+    graph.addPeers("p", "letter: id, box, title", "sender: letter_id letter, name");
+    String rules =
+        """
+        INSERT INTO n.writer SELECT MAKE_KEY('item', l.box), l.title FROM p.letter l;
+        INSERT INTO n.writer SELECT MAKE_KEY('item', l.box), s.name
+        FROM p.letter l JOIN p.sender s ON s.letter_id = l.id;
+        """;
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
+    assertThat(graph.saveMapping("SET KEYS BY ROW;" + rules)).isEmpty();
+  }
+
+  @Test
+  void acceptsAKeyWhoseValueHasARowOfItsOwn() {
+    assertThat(graph.saveMapping(addBoxPeers() + BOX_RULE)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the same rules key an entity by its name, so only the sample checks them")
+  void refusesAKeyThatLinksJoinedRowsToALetterWithOnlyItsBox() {
+    String rules = addBoxPeers() + BOX_RULE.replace("q.box", "q.letter");
+    graph.addPeers(
+        "q", "letter: id, box", "sender: letter_id letter, name", "note: letter_id letter, body");
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
+  }
+
+  /** Returns a mapping between the new peers whose two rules write columns of joined tables. */
+  private String addBoxPeers() {
     graph.addPeers(
         "p", "letter: id, box", "sender: letter_id letter, name", "note: letter_id letter, body");
     graph.addPeers("q", "box: id, code", "sender: box_id box, name", "note: box_id box, body");
-    String rules =
-        """
+    return """
         INSERT INTO q.sender SELECT MAKE_KEY('box', l.box), s.name
         FROM p.letter l JOIN p.sender s ON s.letter_id = l.id;
         INSERT INTO q.note SELECT MAKE_KEY('box', l.box), n.body
         FROM p.letter l JOIN p.note n ON n.letter_id = l.id;
         """;
-    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
   }
 
   @Test
