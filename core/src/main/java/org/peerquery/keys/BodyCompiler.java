@@ -2,6 +2,7 @@ package org.peerquery.keys;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -30,10 +31,13 @@ final class BodyCompiler {
   private final KeyLinks links;
   private final boolean readsUnion;
 
+  /** The columns whose joins by value hold within one origin. Empty if the rows have only one. */
+  private final Set<ColumnId> originColumns;
+
   /** The entries of {@code select}, followed by those of {@link #addOptionalEntry}. */
   private final List<Select.From> entries = new ArrayList<>();
 
-  /** The indexes of the {@link #entries} whose conditions stay as they are. */
+  /** The indexes of the {@link #entries} whose conditions compare no hidden keys. */
   private final BitSet valueJoinIndexes = new BitSet();
 
   /**
@@ -45,6 +49,8 @@ final class BodyCompiler {
     this.layout = layout;
     this.links = readsUnion ? layout.getScopedLinks() : pathLinks;
     this.readsUnion = readsUnion;
+    originColumns =
+        readsUnion || links.hasOrigins() ? layout.getScopedLinks().getColumns() : Set.of();
     entries.addAll(select.from());
   }
 
@@ -55,7 +61,14 @@ final class BodyCompiler {
     }
     for (int index = 0; index < entries.size(); index++) {
       Select.From from = entries.get(index);
-      if (!valueJoinIndexes.get(index)) {
+      if (valueJoinIndexes.get(index)) {
+        compiled.set(
+            index,
+            new Select.From(
+                from.tableIndex(),
+                from.optional(),
+                Conditions.mapComparisons(from.on(), each -> restrictToOneOrigin(each, each))));
+      } else {
         Condition on =
             readsUnion && index >= select.from().size()
                 ? Conditions.mapComparisons(from.on(), this::compileKeyJoin)
@@ -108,6 +121,61 @@ final class BodyCompiler {
         fromIndex, layout.getRecordColumn(select.from().get(fromIndex).tableIndex()));
   }
 
+  /**
+   * Returns the key for the origin of {@code values}, or for that of the row if they read only code
+   * tables and local columns.
+   */
+  Expression.MakeKey createOriginKey(List<Expression> values) {
+    ColumnRef origin = findOrigin(values);
+    if (origin == null) {
+      int fromIndex = Origins.findRowEntry(select, layout.getPublishedLayout());
+      origin =
+          new ColumnRef(
+              fromIndex,
+              layout.findHiddenColumn(Kind.ORIGIN, entries.get(fromIndex).tableIndex(), -1));
+    }
+    int pathColumn = layout.findPathColumn(getColumnId(origin).tableIndex());
+    return new Expression.MakeKey(
+        "#origin",
+        readsUnion
+            ? List.of(origin, new ColumnRef(origin.fromIndex(), pathColumn))
+            : List.of(origin));
+  }
+
+  /** Returns the origin of a column that {@code values} read, if possible of a scoped one. */
+  private @Nullable ColumnRef findOrigin(List<Expression> values) {
+    return Expressions.listColumns(values).stream()
+        .sorted(Comparator.comparing(column -> !originColumns.contains(getColumnId(column))))
+        .map(
+            column ->
+                new ColumnRef(
+                    column.fromIndex(),
+                    layout.findHiddenColumn(
+                        Kind.ORIGIN, getColumnId(column).tableIndex(), column.columnIndex())))
+        .filter(origin -> origin.columnIndex() >= 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns {@code condition}, for equal origins only if {@code comparison} joins a {@code
+   * peer_scoped} key to another row.
+   */
+  private Condition restrictToOneOrigin(Condition condition, Condition comparison) {
+    if (!(comparison instanceof Condition.Equal(Expression left, Expression right))
+        || Expressions.listColumns(List.of(left, right)).stream()
+            .noneMatch(column -> originColumns.contains(getColumnId(column)))) {
+      return condition;
+    }
+    ColumnRef leftOrigin = findOrigin(List.of(left));
+    ColumnRef rightOrigin = findOrigin(List.of(right));
+    return leftOrigin == null
+            || rightOrigin == null
+            || leftOrigin.fromIndex() == rightOrigin.fromIndex()
+        ? condition
+        : new Condition.And(List.of(condition, new Condition.Equal(leftOrigin, rightOrigin)));
+  }
+
   private ColumnId getColumnId(ColumnRef column) {
     return new ColumnId(entries.get(column.fromIndex()).tableIndex(), column.columnIndex());
   }
@@ -146,11 +214,11 @@ final class BodyCompiler {
             new Condition.Or(
                 List.of(
                     equateHiddenColumns(Kind.KEY, left, right),
-                    new Condition.Equal(leftValue, rightValue)));
+                    restrictToOneOrigin(new Condition.Equal(leftValue, rightValue), equality)));
         return new Condition.And(List.of(equality, pathEquality));
       }
     }
-    return equality;
+    return restrictToOneOrigin(equality, equality);
   }
 
   /**
@@ -174,9 +242,12 @@ final class BodyCompiler {
         && links.linksColumns(getColumnId(left), getColumnId(right))) {
       Condition inequality = createTextInequality(readText(left), readText(right));
       return new Condition.And(
-          List.of(byValue, new Condition.Or(List.of(equateKeys(left, right), inequality))));
+          List.of(
+              byValue,
+              new Condition.Or(
+                  List.of(equateKeys(left, right), restrictToOneOrigin(inequality, equality)))));
     }
-    return byValue;
+    return restrictToOneOrigin(byValue, equality);
   }
 
   /**

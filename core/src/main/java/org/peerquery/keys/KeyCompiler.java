@@ -39,7 +39,11 @@ public final class KeyCompiler {
     InheritedLinks inherited = InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout);
     RuleCompiler.Context context =
         new RuleCompiler.Context(
-            sourceLayout, KeyedLayout.of(targetLayout), inherited.targetLinks(), tracksRecords);
+            sourceLayout,
+            KeyedLayout.of(targetLayout),
+            inherited.targetLinks(),
+            Origins.keepsOrigins(mapping, sourceLayout, sourceLinks, targetLayout),
+            tracksRecords);
     List<RuleCompiler> compilers =
         mapping.rules().stream()
             .map(
@@ -74,7 +78,10 @@ public final class KeyCompiler {
         && (mapping.networkScope() || !sourceLinks.equals(KeyLinks.NONE))) {
       links = InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout).targetLinks();
     }
-    return links.addNormalForms(mapping);
+    return (Origins.keepsOrigins(mapping, sourceLayout, sourceLinks, targetLayout)
+            ? links.addOrigins()
+            : links)
+        .addNormalForms(mapping);
   }
 
   /**
@@ -84,7 +91,8 @@ public final class KeyCompiler {
    * key and its foreign keys also equates their hidden keys. A join of one of these with any other
    * column also requires that the hidden keys or else the {@link KeyedLayout.Kind#PATH_VALUE path
    * values} be equal. Both are local columns, so such a join holds only within one path. A join on
-   * a function of one of these also equates the {@link KeyedLayout.Kind#PATH path columns}.
+   * a function of one of these also equates the {@link KeyedLayout.Kind#PATH path columns}. Joins
+   * that do not go by the hidden keys also equate the {@link KeyedLayout.Kind#ORIGIN origins}.
    */
   public static Select compileQuery(Select select, KeyedLayout layout) {
     return new BodyCompiler(select, layout, KeyLinks.NONE, true).compileSelect();

@@ -42,14 +42,20 @@ public final class KeyLinks {
   /** The functions that change no value of a linked column. See {@link NormalForms}. */
   private final Map<ColumnId, Set<OneWay>> normalForms;
 
+  /** Whether the rows keep the {@link Origins} that they had before a network-scoped mapping. */
+  private final boolean hasOrigins;
+
   private final int hash;
 
   private KeyLinks(Map<ColumnId, ColumnId> representatives) {
-    this(representatives, Map.of());
+    this(representatives, Map.of(), false);
   }
 
   private KeyLinks(
-      Map<ColumnId, ColumnId> representatives, Map<ColumnId, Set<OneWay>> normalForms) {
+      Map<ColumnId, ColumnId> representatives,
+      Map<ColumnId, Set<OneWay>> normalForms,
+      boolean hasOrigins) {
+    this.hasOrigins = hasOrigins;
     this.representatives = Map.copyOf(representatives);
     this.normalForms = Map.copyOf(normalForms);
     this.hash = this.representatives.hashCode();
@@ -59,7 +65,16 @@ public final class KeyLinks {
   KeyLinks addNormalForms(Mapping mapping) {
     return representatives.isEmpty()
         ? this
-        : new KeyLinks(representatives, NormalForms.collectByColumn(mapping, getColumns()));
+        : new KeyLinks(
+            representatives, NormalForms.collectByColumn(mapping, getColumns()), hasOrigins);
+  }
+
+  KeyLinks addOrigins() {
+    return new KeyLinks(representatives, normalForms, true);
+  }
+
+  boolean hasOrigins() {
+    return hasOrigins;
   }
 
   Set<OneWay> getNormalForms(ColumnId column) {
@@ -234,6 +249,7 @@ public final class KeyLinks {
     return this == other
         || (other instanceof KeyLinks links
             && hash == links.hash
+            && hasOrigins == links.hasOrigins
             && representatives.equals(links.representatives)
             && normalForms.equals(links.normalForms));
   }

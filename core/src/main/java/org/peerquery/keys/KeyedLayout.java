@@ -39,6 +39,11 @@ public final class KeyedLayout {
     /** The row's {@link Records record cell}. Shared. */
     RECORD,
     /**
+     * A key for the path on which the published value, or else the row, reached a network-scoped
+     * mapping. {@link #PATH_MARKER} in stored rows, and where {@link Origins} keeps none. Local.
+     */
+    ORIGIN,
+    /**
      * {@link #PATH_MARKER} in each row of one path. Local, so an equality holds only within a path.
      * The last column of all but code tables, in a layout with a {@code peer_scoped} key.
      */
@@ -49,7 +54,8 @@ public final class KeyedLayout {
    * A hidden column.
    *
    * @param publishedColumn the index of the column whose value it holds in a stored row, or -1 for
-   *     {@link Kind#RECORD}, which holds the stored row's record, and {@link Kind#PATH}
+   *     {@link Kind#RECORD}, which holds the stored row's record, {@link Kind#PATH}, and the {@link
+   *     Kind#ORIGIN} of a row
    * @param scopedKey for {@link Kind#PATH_VALUE}, the first column of the {@code peer_scoped} key's
    *     set
    */
@@ -63,6 +69,9 @@ public final class KeyedLayout {
   public static final Boolean PATH_MARKER = true;
 
   private static final HiddenColumn PATH_COLUMN = new HiddenColumn(Kind.PATH, -1);
+  private static final HiddenColumn ROW_ORIGIN_COLUMN = new HiddenColumn(Kind.ORIGIN, -1);
+  private static final Column ORIGIN_DEFINITION =
+      new Column("#origin", ValueType.BOOLEAN, true, false, false, null);
   private static final HiddenColumn RECORD_COLUMN = new HiddenColumn(Kind.RECORD, -1);
 
   private final Layout publishedLayout;
@@ -95,12 +104,18 @@ public final class KeyedLayout {
                 pathValues.computeIfAbsent(
                     new HiddenColumn(Kind.PATH_VALUE, index, key), created -> created));
           }
+          if (!scopedKeys.isEmpty()) {
+            hidden.add(
+                pathValues.computeIfAbsent(
+                    new HiddenColumn(Kind.ORIGIN, index), created -> created));
+          }
         }
         if (column.defaultValue() != null) {
           hidden.add(new HiddenColumn(Kind.COMPARED_VALUE, index));
         }
       }
       if (!scopedKeys.isEmpty() && !table.isCodeTable()) {
+        hidden.add(ROW_ORIGIN_COLUMN);
         hidden.add(PATH_COLUMN);
       }
       hiddenColumns.add(List.copyOf(hidden));
@@ -129,6 +144,8 @@ public final class KeyedLayout {
         columns.add(new Column("#record", ValueType.TEXT, false, false, false, null));
       } else if (hidden.kind() == Kind.PATH) {
         columns.add(new Column("#path", ValueType.BOOLEAN, true, false, false, null));
+      } else if (hidden.kind() == Kind.ORIGIN) {
+        columns.add(ORIGIN_DEFINITION);
       } else if (repeatsColumn) {
         columns.add(columns.getLast());
       } else {
@@ -189,11 +206,25 @@ public final class KeyedLayout {
 
   /**
    * Returns the index of the published column whose value the extended column {@code columnIndex}
-   * holds in a stored row or a code row, or -1 for the record column and the path column.
+   * holds in a stored row or a code row, or -1 for the record column and each {@link
+   * #isMarkerColumn marker column}.
    */
   public int getStoredColumn(int tableIndex, int columnIndex) {
     int offset = columnIndex - countPublishedColumns(tableIndex);
-    return offset < 0 ? columnIndex : hiddenColumns.get(tableIndex).get(offset).publishedColumn();
+    if (offset < 0) {
+      return columnIndex;
+    }
+    HiddenColumn hidden = hiddenColumns.get(tableIndex).get(offset);
+    return hidden.kind() == Kind.ORIGIN ? -1 : hidden.publishedColumn();
+  }
+
+  /**
+   * Returns whether a stored row has {@link #PATH_MARKER} in the extended column {@code
+   * columnIndex}.
+   */
+  public boolean isMarkerColumn(int tableIndex, int columnIndex) {
+    return columnIndex != getRecordColumn(tableIndex)
+        && getStoredColumn(tableIndex, columnIndex) < 0;
   }
 
   /** Returns the index of the column of {@link Kind#PATH}, or -1. */

@@ -25,7 +25,11 @@ import org.peerquery.model.Table;
 final class RuleCompiler {
   /** What the rules of one mapping share. */
   record Context(
-      Layout sourceLayout, KeyedLayout target, KeyLinks targetLinks, boolean tracksRecords) {}
+      Layout sourceLayout,
+      KeyedLayout target,
+      KeyLinks targetLinks,
+      boolean keepsOrigins,
+      boolean tracksRecords) {}
 
   private final Context context;
   private final Rule rule;
@@ -107,6 +111,9 @@ final class RuleCompiler {
       Expression output;
       if (index == context.target().findPathColumn(rule.targetTableIndex())) {
         output = new Expression.Literal(KeyedLayout.PATH_MARKER);
+      } else if (context.target().isMarkerColumn(rule.targetTableIndex(), index)) {
+        int published = hiddenColumns.get(index - publishedCount).publishedColumn();
+        output = omittedColumns.contains(published) ? Expression.NULL : findOriginOutput(published);
       } else if (column < 0) {
         output = hasRecord ? body.getRecordColumn(findRecordEntry()) : Expression.NULL;
       } else if (omittedColumns.contains(column)) {
@@ -170,6 +177,17 @@ final class RuleCompiler {
     return output instanceof MakeKey
         ? null
         : pathValues.computeIfAbsent(id.columnIndex(), _ -> new MakeKey("#value", List.of(output)));
+  }
+
+  /** Returns the origin of the published {@code column}, or of the row if that is -1. */
+  private Expression findOriginOutput(int column) {
+    List<Expression> values = column < 0 ? List.of() : List.of(rule.select().outputs().get(column));
+    if (values.contains(Expression.NULL)) {
+      return Expression.NULL;
+    }
+    return context.keepsOrigins()
+        ? body.createOriginKey(values)
+        : new Expression.Literal(KeyedLayout.PATH_MARKER);
   }
 
   private Table getTargetTable() {

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Mapping;
@@ -137,7 +138,7 @@ final class Chase {
         Instance output =
             applyMapping(
                 mapping,
-                uniteInstances(mapping.source(), closures.get()),
+                uniteInstances(mapping.source(), closures.get(), storedRows),
                 storedRows,
                 previous.unfinishedPeers());
         if (Homomorphism.canMapInto(output, previous.start(), budget)) {
@@ -155,12 +156,13 @@ final class Chase {
   }
 
   /** Returns the union of all paths that end at {@code peer}. */
-  Instance uniteInstances(String peer, List<Closure> closures) {
+  Instance uniteInstances(String peer, List<Closure> closures, @Nullable Instance storedRows) {
     return Instance.uniteInstances(
         compiledGraph.getKeyedLayout(peer),
         closures.stream()
             .flatMap(closure -> closure.instances().getOrDefault(peer, List.of()).stream())
-            .toList());
+            .toList(),
+        storedRows);
   }
 
   /** Returns the peers that lack an instance, and all peers that their rows could reach. */

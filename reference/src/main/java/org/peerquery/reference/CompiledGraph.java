@@ -83,7 +83,7 @@ final class CompiledGraph {
           cells[column] =
               storedColumn >= 0
                   ? row.get(storedColumn)
-                  : column == layout.findPathColumn(tableIndex)
+                  : layout.isMarkerColumn(tableIndex, column)
                       ? KeyedLayout.PATH_MARKER
                       : tracksRecords ? row.get(column) : null;
         }

@@ -62,18 +62,11 @@ final class CaseFilesTest {
   }
 
   @Test
-  @ExpectedToFail("a network-scoped mapping unites all paths, within which spellings meet by value")
-  void keyFromTrimKeepsArchivesApartAfterNetworkScope() {
-    assertCompleteRows(
-        CaseFile.readCase(Path.of("testing/cases/open/key_from_trim_after_network_scope.json")));
-  }
-
-  @Test
   @ExpectedToFail("under network scope, only a declared link or an equal name passes a link on")
-  void networkScopedCopyKeepsAnUndeclaredLinkWithAnotherName() {
+  void networkScopedCopyKeepsAnUndeclaredLinkWithinOneArchive() {
     assertCompleteRows(
         CaseFile.readCase(
-            Path.of("testing/cases/open/key_undeclared_renamed_under_network_scope.json")));
+            Path.of("testing/cases/open/key_undeclared_renamed_within_one_archive.json")));
   }
 
   @Test
@@ -88,6 +81,13 @@ final class CaseFilesTest {
   void ambiguousKeyOfASavedMappingCrossesNoRows() {
     assertCompleteRows(
         CaseFile.readCase(Path.of("testing/cases/open/key_ambiguous_saved_before_refusal.json")));
+  }
+
+  @Test
+  @ExpectedToFail("the rows of a code table belong to no one path, so the mapping keeps no origins")
+  void ruleFromACodeTableKeepsArchivesApartUnderNetworkScope() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_origins_beside_code_table_rule.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {

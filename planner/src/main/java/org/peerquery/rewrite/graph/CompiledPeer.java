@@ -148,7 +148,7 @@ public final class CompiledPeer {
       cells.add(
           source >= 0
               ? new Expression.ColumnRef(0, source)
-              : column == layout.findPathColumn(tableIndex)
+              : layout.isMarkerColumn(tableIndex, column)
                   ? new Expression.Literal(KeyedLayout.PATH_MARKER)
                   : createStoredRecord(tableIndex));
     }

@@ -210,11 +210,17 @@ final class RelayGraph {
 
   /** Only rules see the path marker. The checks would take it for a value of the record. */
   private Fact setPathCell(String peer, Fact fact, @Nullable Object value) {
-    int column = getLayout(peer).findPathColumn(fact.tableIndex());
-    if (column < 0) {
+    KeyedLayout layout = getLayout(peer);
+    if (layout.findPathColumn(fact.tableIndex()) < 0) {
       return fact;
     }
-    return new Fact(fact.tableIndex(), fact.row().replaceCell(column, value));
+    // A sample follows one path, so its rows also have one origin.
+    @Nullable Object[] cells = new Object[fact.row().size()];
+    for (int column = 0; column < cells.length; column++) {
+      cells[column] =
+          layout.isMarkerColumn(fact.tableIndex(), column) ? value : fact.row().get(column);
+    }
+    return new Fact(fact.tableIndex(), new Row(cells));
   }
 
   private CompiledMapping compileMapping(Mapping mapping, KeyLinks sourceLinks) {
