@@ -115,9 +115,14 @@ class NettyTransportTest {
       jena.pauseEventLoop();
       var response = sendRequest(bonn, "jena", ECHO);
       // The first pause exceeds the limit of a new connection, and the others are within it.
-      Thread.sleep(round < 1 ? 2_000 : 1_400);
-      jena.resumeEventLoop();
+      long pauseMillis = round < 1 ? 2_000 : 1_400;
+      Thread.sleep(pauseMillis);
+      // A stall of this JVM delays the detector's checks, which the message counts.
       assertThat(getErrorCode(response)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      String message = catchThrowable(response::join).getMessage();
+      assertThat(Long.parseLong(message.replaceAll(".* silent for (\\d+) ms", "$1")))
+          .isLessThan(pauseMillis);
+      jena.resumeEventLoop();
       waitUntil("jena is trusted", () -> !bonn.getTransport().isSuspected("jena"));
     }
   }

@@ -42,6 +42,7 @@ public final class MirrorNetwork implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
   private final Path directory;
+  private final String voterName;
   private final Map<String, Node> nodes = new HashMap<>();
 
   /** A mirror's report of a copy waits for this, as it does for paused voters. */
@@ -60,6 +61,7 @@ public final class MirrorNetwork implements AutoCloseable {
 
   public MirrorNetwork(Path directory, List<String> names) throws IOException {
     this.directory = directory;
+    voterName = names.getFirst();
     List<Member> members = new ArrayList<>();
     for (String name : names) {
       members.add(
@@ -103,6 +105,17 @@ public final class MirrorNetwork implements AutoCloseable {
             running.eventLoops());
     service.startFollowing();
     nodes.put(name, new Node(running, store, service));
+    if (nodes.size() > 1 && nodes.containsKey(voterName)) {
+      // A sole voter opens its log only after another member has answered.
+      waitUntil(
+          "the voter answers " + name,
+          () ->
+              running
+                  .registry()
+                  .readManifests(null, createDeadline())
+                  .handle((_, failure) -> failure == null)
+                  .join());
+    }
     waitUntil(
         "all know the capacity of " + name,
         () ->
