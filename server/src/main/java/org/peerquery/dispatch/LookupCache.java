@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.storage.lookup.LookupReport;
 import org.peerquery.storage.lookup.StoredLookups;
 import org.peerquery.storage.operator.StoredEvaluation;
 
@@ -63,9 +64,12 @@ final class LookupCache {
     return result == null ? null : Results.encodeResult(result);
   }
 
-  /** Stores what the peer has read for {@code target}, and drops the owner's other state. */
+  /**
+   * Stores what the peer has read for {@code target}, and drops the owner's other state. An upgrade
+   * keeps the id of a state, so the wrong lookups of an earlier release would outlast it.
+   */
   void addLookups(Target target, SubqueryProto.Lookups report) {
-    if (target.summaryId() == 0) {
+    if (target.summaryId() == 0 || report.getReadRevision() < LookupReport.READ_REVISION) {
       return;
     }
     Entry entry = removeEntry(target.getOwner());

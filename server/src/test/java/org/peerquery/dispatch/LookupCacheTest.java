@@ -52,6 +52,17 @@ class LookupCacheTest {
   }
 
   @Test
+  void lookupsOfAnEarlierReleaseAreNotStored() {
+    Target target = createTarget("a", 0).redirectToSnapshot("a", 1, 1, false);
+    cache.addLookups(target, readLookups("Kant", 1).toBuilder().clearReadRevision().build());
+    assertThat(isCached("a", 1, "Kant")).isFalse();
+
+    cache.addLookups(target, readLookups("Herder", 1));
+    assertThat(isCached("a", 1, "Herder")).isTrue();
+    assertThat(isCached("a", 1, "Kant")).isFalse();
+  }
+
+  @Test
   void outdatedAndUnusedStatesArePurged() {
     cache.addLookups(createTarget("a", 1), readLookups("Kant", 7));
     cache.recordSummary("a", 1);

@@ -16,6 +16,9 @@ public final class LookupReport {
   /** The most bytes of keys and rows. */
   public static final int MAX_BYTES = 64 << 10;
 
+  /** Raise it with each fix that changes the rows of a lookup in an unchanged state. */
+  public static final int READ_REVISION = 1;
+
   private LookupReport() {}
 
   /**
@@ -44,7 +47,9 @@ public final class LookupReport {
       reads[tableIndex].addKeys(key).addRows(rows);
     }
     SubqueryProto.Lookups.Builder report =
-        SubqueryProto.Lookups.newBuilder().setLayoutFingerprint(layout.getFingerprint());
+        SubqueryProto.Lookups.newBuilder()
+            .setReadRevision(READ_REVISION)
+            .setLayoutFingerprint(layout.getFingerprint());
     for (int tableIndex = 0; tableIndex < reads.length; tableIndex++) {
       report.addColumnAccess(layout.encodeTable(tableIndex));
       if (reads[tableIndex] != null) {
