@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.RegistryProto;
@@ -36,6 +35,8 @@ final class NetworkSurvey {
   private final ContactLog contacts;
   private final JoinReceiptSender receiptSender;
   private final VoterReceipts voterReceipts;
+  private final MemberRotation announcementRotation = new MemberRotation();
+  private final MemberRotation receiptRotation = new MemberRotation();
   private @Nullable CompletableFuture<NetworkStatus> runningRead;
   private volatile @Nullable NetworkStatus lastStatus;
   private volatile Deadline nextRefresh = Deadline.afterMillis(0);
@@ -68,14 +69,14 @@ final class NetworkSurvey {
    * recent poll at a time gets the saved address, which bounds the connection attempts.
    */
   private void announceAddress() {
-    List<String> silentMembers =
-        directory.listMembers().stream().map(Member::name).filter(this::isSilent).toList();
+    List<Member> silentMembers =
+        directory.listMembers().stream().filter(member -> isSilent(member.name())).toList();
     long version = directory.getVersion();
     Member saved = directory.findSavedMember(transport.getLocalName());
     if (saved != null && !silentMembers.isEmpty()) {
       var _ =
           transport.sendRequest(
-              silentMembers.get(ThreadLocalRandom.current().nextInt(silentMembers.size())),
+              announcementRotation.selectMember(silentMembers).name(),
               Protocol.ANNOUNCE,
               Announcer.createAnnouncement(saved.address(), saved, version).toByteArray(),
               Deadline.afterMillis(ANNOUNCEMENT_TIMEOUT_MILLIS));
@@ -93,13 +94,13 @@ final class NetworkSurvey {
    * be down. One such member at a time gets the receipt, which bounds the connection attempts.
    */
   private void sendReceipt(NetworkStatus status) {
-    List<NetworkStatus.MemberStatus> downMembers =
+    List<Member> downMembers =
         status.members().stream()
             .filter(member -> member.liveness() == NetworkStatus.Liveness.DOWN)
+            .map(NetworkStatus.MemberStatus::member)
             .toList();
     if (!downMembers.isEmpty()) {
-      Member member =
-          downMembers.get(ThreadLocalRandom.current().nextInt(downMembers.size())).member();
+      Member member = receiptRotation.selectMember(downMembers);
       receiptSender.sendReceipt(member.name());
       RegistryProto.JoinReceipt receipt = voterReceipts.findReceipt(member);
       if (receipt != null) {
