@@ -13,3 +13,6 @@
 - **Not reproduced:** The one run, without a log, in which those two console tests failed together. A paused peer fails only the first.
 - **Test:** The same ones. Under the same pauses, the console test now passed 20 times of 20. They have no script.
 - **Cost:** CI takes several minutes longer; not timed.
+
+`RestoredDiskTest.restoredMemberFindsTheVoterThatHasMovedSinceItsBackup` also failed once, with version 2 instead of 1. It read the expected version while the voter's new address was
+still being saved. It now waits for that change.

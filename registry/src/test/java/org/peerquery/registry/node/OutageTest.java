@@ -54,7 +54,7 @@ class OutageTest {
       long version = network.putEdit("a", "jena", 0);
       network.stopNodes("a b c");
       for (String voter : List.of("a", "b", "c")) {
-        network.startAtNewAddress(voter);
+        var _ = network.startAtNewAddress(voter);
       }
 
       assertThat(network.awaitConfirmation("jena")).isGreaterThanOrEqualTo(version);

@@ -139,13 +139,14 @@ public final class RegistryNetwork implements AutoCloseable {
     return this;
   }
 
-  void startAtNewAddress(String name) throws IOException {
+  /** Returns the pending change of the address, which adds a version. */
+  CompletableFuture<?> startAtNewAddress(String name) throws IOException {
     int port = findFreePort();
     nodes.put(
         name,
         RunningNode.startNode(
             resolveKeyFile(name), resolveState(name), cutLinks, OptionalInt.of(port)));
-    var _ = getNode(name).publishAddress(new Address(HOST, port), null, createDeadline());
+    return getNode(name).publishAddress(new Address(HOST, port), null, createDeadline());
   }
 
   /** Publishes the unchanged address, as a peer does at each start. */

@@ -61,7 +61,7 @@ class RestoredDiskTest {
   void restoredMemberFindsTheVoterThatHasMovedSinceItsBackup() throws IOException {
     network.stopNodes("voter jena");
     network.backUpState("jena");
-    network.startNodes("jena").startAtNewAddress("voter");
+    network.startNodes("jena").startAtNewAddress("voter").join();
     long version = network.awaitConfirmation("jena");
     network.stopNodes("jena");
     network.restoreState("jena");
