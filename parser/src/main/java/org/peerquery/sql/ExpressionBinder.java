@@ -212,6 +212,7 @@ final class ExpressionBinder {
     boolean isInteger =
         variable.type() == ValueType.INTEGER
             && constant.type() != ValueType.DECIMAL
+            && !constant.isParameterSpelledAsDecimal()
             && value instanceof Long;
     ValueType type = isInteger ? ValueType.INTEGER : ValueType.DECIMAL;
     return createCall(

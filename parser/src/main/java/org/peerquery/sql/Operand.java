@@ -78,6 +78,14 @@ record Operand(
     return expression instanceof Expression.Literal literal && literal.value() == null;
   }
 
+  /** Returns whether this is a text parameter such as "10.0" or "1e1", as a form sends it. */
+  boolean isParameterSpelledAsDecimal() {
+    return origin == Origin.PARAMETER
+        && expression instanceof Expression.Literal(String text)
+        && ValueConverter.isNumberSpelling(text)
+        && text.chars().anyMatch(character -> ".eE".indexOf(character) >= 0);
+  }
+
   boolean isNumeric() {
     return type == ValueType.INTEGER || type == ValueType.DECIMAL;
   }

@@ -27,6 +27,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -681,6 +682,43 @@ class PostgresServerTest {
   @Test
   void regclassCastToTextIsTheTableName() throws SQLException {
     assertThat(readCell("SELECT 'letter'::regclass::text")).isEqualTo("letter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "typnotnull = 'f' AND t.typisdefined = 't'",
+        "'yes' = t.typisdefined AND NOT 'f' <> typnotnull",
+        "typisdefined IN ('f', 'true') AND NOT typnotnull NOT IN ('f')",
+        "typnotnull IS NOT DISTINCT FROM 'f'",
+        "(oid = 25) = 't' AND typnotnull::bool = 'f'",
+        "coalesce(nullif(typnotnull, 'f'), 't') = 't'",
+        "CASE typnotnull WHEN 't' THEN false WHEN 'f' THEN 't' END = 't'",
+        "typnotnull::text = 'false' AND 'a' || typnotnull = 'afalse' AND 'false' = typnotnull::text",
+        "'falsea' = typnotnull || 'a' AND typisdefined AND typname IN ('text', 'f')",
+        "CASE WHEN typnotnull THEN 't' ELSE 'f' END = 'f' AND typtype <> 't'"
+      })
+  void textLiteralBesideABooleanIsABoolean(String condition) throws SQLException {
+    assertThat(readCell("SELECT count(*) FROM pg_type t WHERE oid = 25 AND (" + condition + ")"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void textArrayBesideABooleanHasBooleans() throws SQLException {
+    assertThat(readCell("SELECT count(*) FROM pg_type WHERE oid = 25 AND typnotnull = ANY ('{f}')"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void parameterBesideACatalogBooleanIsABoolean() throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "SELECT typname FROM pg_type WHERE oid = 25 AND typnotnull = ? AND typisdefined = ?")) {
+      statement.setObject(1, "f", Types.OTHER);
+      statement.setBoolean(2, true);
+      assertThat(statement.getMetaData().getColumnCount()).isEqualTo(1);
+      assertThat(statement.executeQuery().next()).isTrue();
+    }
   }
 
   @Test

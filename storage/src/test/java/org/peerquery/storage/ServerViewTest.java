@@ -145,6 +145,60 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
+  void viewsThatAMigrationMakesInvalidAreWithheldAlone() throws Exception {
+    String tablesSql =
+        """
+        CREATE TABLE letter (title VARCHAR(9)); CREATE TABLE scan (id INT);
+        CREATE TABLE person (name VARCHAR(9) %1$s); CREATE TABLE note (access VARCHAR(9) %1$s);
+        """;
+    Catalog catalog =
+        createCatalog(
+            "migrated",
+            isPostgres()
+                ? tablesSql.formatted("")
+                : tablesSql.formatted("COLLATE utf8mb4_general_ci")
+                    + "CREATE FULLTEXT INDEX words ON letter (title)",
+            """
+            tables: [letter]
+            views:
+              widened: SELECT title FROM letter WHERE 1 IN (SELECT * FROM scan)
+            """
+                + (isPostgres()
+                    ? "  retyped: SELECT access FROM note WHERE access = 'public'"
+                    : """
+                        united: SELECT name FROM person UNION SELECT access FROM note
+                        bounded: SELECT name FROM person, note WHERE name BETWEEN access AND name
+                        searched: SELECT title FROM letter WHERE MATCH (title) AGAINST ('ode')
+                      """));
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(
+        "migrated",
+        "ALTER TABLE scan ADD page INT;"
+            + (isPostgres()
+                ? "ALTER TABLE note ALTER access TYPE INT USING 1"
+                : "ALTER TABLE note MODIFY access VARCHAR(9) COLLATE utf8mb4_unicode_ci; DROP INDEX words ON letter"));
+    assertThat(catalog.refreshLayout().tables()).extracting(Table::name).containsExactly("letter");
+    assertThat(catalog.getSchema().omissions().problems()).hasSize(isPostgres() ? 2 : 4);
+  }
+
+  @Test
+  void constantBehindAnOuterJoinIsNullWithoutAMatch() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            "outer_constant",
+            """
+            CREATE TABLE letter (id INT PRIMARY KEY); INSERT INTO letter VALUES (1), (2);
+            CREATE TABLE scan (letter_id INT PRIMARY KEY); INSERT INTO scan VALUES (2);
+            CREATE VIEW item AS SELECT l.id, s.access, s.opens, s.pages FROM letter l LEFT JOIN
+              (SELECT letter_id, 'online' AS access, TIME '09:00:00' AS opens, 7 AS pages FROM scan) s
+              ON s.letter_id = l.id
+            """,
+            "tables: [item]");
+    assertThat(SqliteFixture.scanRows(catalog, 0))
+        .containsExactlyInAnyOrder("[1, null, null, null]", "[2, online, 09:00:00, 7]");
+  }
+
+  @Test
   void newColumnOfASubqueryTakesNoUnqualifiedName() throws Exception {
     checkNewColumnIsHidden(
         "unqualified",

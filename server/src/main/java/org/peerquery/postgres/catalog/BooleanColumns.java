@@ -16,7 +16,7 @@ import org.peerquery.postgres.syntax.TokenList;
  */
 final class BooleanColumns {
   private static final int MAX_DEPTH = 64;
-  private static final Set<String> OPERATORS =
+  static final Set<String> OPERATORS =
       CatalogTranslator.splitWords(
           """
           = < > <= >= <> != ~ !~ ~* !~* ~~ !~~

@@ -53,11 +53,13 @@ final class CatalogTranslator {
 
   private final TokenList tokens;
   private final TextConversions conversions;
+  private final BooleanLiterals booleanLiterals;
   private final Set<String> functionNames;
   private int depth;
 
   private CatalogTranslator(TokenList tokens, BooleanColumns booleans, Set<String> functionNames) {
     this.conversions = new TextConversions(tokens, booleans);
+    this.booleanLiterals = new BooleanLiterals(tokens, booleans);
     this.tokens = tokens;
     this.functionNames = functionNames;
   }
@@ -174,7 +176,8 @@ final class CatalogTranslator {
     String keyword = tokens.getKeyword(index);
     if (tokens.hasKeywords(index, "=", "any", "(") || tokens.hasKeywords(index, "<>", "all", "(")) {
       sql.append(keyword.equals("=") ? "" : "NOT ");
-      return appendGroup(index + 2, "IN (SELECT value" + ARRAY_ROWS_PREFIX, ")))", sql);
+      String elementSql = booleanLiterals.isBooleanBefore(index) ? "value -> 'bool'" : "value";
+      return appendGroup(index + 2, "IN (SELECT " + elementSql + ARRAY_ROWS_PREFIX, ")))", sql);
     }
     if (tokens.hasKeywords(index, "array", "[")) {
       return appendGroup(index + 1, "json_array(", ")", sql);
@@ -200,7 +203,8 @@ final class CatalogTranslator {
       case "collate" -> index + 2;
       case "::" -> appendCast(index + 1, sql);
       default -> {
-        sql.append(translateToken(index));
+        String tokenSql = translateToken(index);
+        sql.append(booleanLiterals.needsCast(index) ? "(" + tokenSql + " -> 'bool')" : tokenSql);
         yield index + 1;
       }
     };

@@ -15,8 +15,9 @@ import org.peerquery.model.ValueType;
 
 /**
  * Groups the text columns that foreign keys connect, where following one key for each row would
- * break another: a column has two parents, or is its own parent in a hierarchy. All columns of such
- * a group take each value's spelling from the first parent that has the value.
+ * break another: a column has two parents, references two rows of one, or is its own parent in a
+ * hierarchy. All columns of such a group take each value's spelling from the first parent that has
+ * the value.
  */
 final class SpellingGroups {
   /** A referenced {@code column}, and all columns of a key that it belongs to. */
@@ -51,6 +52,7 @@ final class SpellingGroups {
   private void addForeignKeys(TableColumn child, Settings settings, Set<String> publishedNames)
       throws SQLException {
     Set<TableColumn> parents = new HashSet<>();
+    Set<Set<Settings.KeyPart>> keysToRepeatedValues = new HashSet<>();
     for (List<Settings.KeyPart> parts : settings.listForeignKeys(child)) {
       TableColumn parent = Settings.getParent(parts, child);
       if (!publishedNames.contains(parent.table().name())
@@ -62,13 +64,16 @@ final class SpellingGroups {
         replacementsByParent.put(parent, visibleParent);
       }
       parents.add(parent);
+      if (!parent.column().unique()) {
+        keysToRepeatedValues.add(Set.copyOf(parts));
+      }
       sourcesByColumn.putIfAbsent(parent, createSource(parent, parts));
       Set<TableColumn> group = new HashSet<>(groupsByColumn.getOrDefault(child, Set.of(child)));
       group.addAll(groupsByColumn.getOrDefault(parent, Set.of(parent)));
       group.addAll(groupsByColumn.getOrDefault(visibleParent, Set.of(visibleParent)));
       group.forEach(column -> groupsByColumn.put(column, group));
     }
-    if (parents.size() > 1 || parents.contains(child)) {
+    if (parents.size() > 1 || keysToRepeatedValues.size() > 1 || parents.contains(child)) {
       conflictingColumns.add(child);
     }
   }
@@ -110,14 +115,13 @@ final class SpellingGroups {
   /** Without an index in a fixed order, each lookup would sort all rows with its value. */
   private boolean hasOrderedIndex(Source source) throws SQLException {
     TableColumn parent = source.column();
-    // A primary key has an index under any collation, also one that no probe uses, such as RTRIM.
-    List<String> primaryKey = parent.table().primaryKey();
-    boolean startsCompositeKey =
-        primaryKey.size() > 1 && primaryKey.getFirst().equals(parent.column().name());
-    return (parent.column().indexed() || startsCompositeKey)
-        && (parent.column().unique()
-            || (source.keyColumns().size() > 1 && source.keyColumns().getFirst().equals(parent))
-            || !reader.findIndexHint(parent).isEmpty());
+    boolean startsKey =
+        source.keyColumns().size() > 1 && source.keyColumns().getFirst().equals(parent);
+    // A table's index also counts under a collation that no probe uses, such as RTRIM.
+    return parent.column().unique()
+        || (parent.column().indexed() && startsKey)
+        || ((parent.column().indexed() || !parent.table().view())
+            && !reader.findIndexHint(parent).isEmpty());
   }
 
   /**

@@ -25,13 +25,13 @@ public final class ValueLimit {
   private ValueLimit() {}
 
   /**
-   * Returns the expression that reads {@code textSql}, the text of {@code valueSql}, from a server.
-   * Its result needs {@link #decodeValue} if {@link #isTagged} holds.
+   * Returns the expression that reads {@code textSql} from a server, or NULL under {@code
+   * nullConditionSql}. Its result needs {@link #decodeValue} if {@link #isTagged} holds.
    */
-  public static String formatReadSql(Storage storage, String valueSql, String textSql) {
+  public static String formatReadSql(Storage storage, String nullConditionSql, String textSql) {
     return isTagged(storage)
-        ? "CASE WHEN %s IS NULL THEN '%s' WHEN octet_length(%s) <= %s THEN concat('%s', %s) END"
-            .formatted(valueSql, NULL_TAG, textSql, MAX_BYTES, VALUE_TAG, textSql)
+        ? "CASE WHEN %s THEN '%s' WHEN octet_length(%s) <= %s THEN concat('%s', %s) END"
+            .formatted(nullConditionSql, NULL_TAG, textSql, MAX_BYTES, VALUE_TAG, textSql)
         : textSql;
   }
 

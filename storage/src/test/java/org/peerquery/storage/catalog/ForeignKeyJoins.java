@@ -123,4 +123,22 @@ final class ForeignKeyJoins {
         """
         .formatted(parentType, childType);
   }
+
+  static String formatKeysToOneTable(String keyType) {
+    return """
+        CREATE TABLE person (fonds %1$s, num INT, PRIMARY KEY (fonds, num));
+        CREATE TABLE letter (fonds %1$s, sender_num INT, recipient_num INT,
+          FOREIGN KEY (fonds, sender_num) REFERENCES person (fonds, num),
+          FOREIGN KEY (fonds, recipient_num) REFERENCES person (fonds, num));
+        INSERT INTO person VALUES ('StA', 1), ('STA', 2), ('other', 1);
+        INSERT INTO letter VALUES ('sta', 1, 2), ('STA', 2, 1)
+        """
+        .formatted(keyType);
+  }
+
+  static void assertKeysToOneTableJoin(Catalog catalog) throws Exception {
+    assertThat(scanRows(catalog, 0)).containsExactlyInAnyOrder("[StA, 1, 2]", "[StA, 2, 1]");
+    assertThat(scanRows(catalog, 1))
+        .containsExactlyInAnyOrder("[StA, 1]", "[StA, 2]", "[other, 1]");
+  }
 }

@@ -159,6 +159,16 @@ class ServerSchemaTest {
     }
 
     @Test
+    void joinsTwoCompositeKeysToOneTable() throws Exception {
+      String sql =
+          engine == Engine.POSTGRESQL
+              ? "CREATE EXTENSION citext;" + ForeignKeyJoins.formatKeysToOneTable("citext")
+              : ForeignKeyJoins.formatKeysToOneTable("VARCHAR(9)");
+      ForeignKeyJoins.assertKeysToOneTableJoin(
+          openCatalog(directory, createDatabase(sql) + "tables: all"));
+    }
+
+    @Test
     void readsKeysInTheOrderOfTheirColumns() throws Exception {
       Catalog catalog =
           openCatalog(

@@ -374,6 +374,40 @@ class SqliteKeysTest {
   }
 
   @Test
+  void hierarchyOnAUniqueKeyUnderRtrimReadsInOneSpelling() throws Exception {
+    String sql =
+        """
+        CREATE TABLE u (fonds TEXT COLLATE RTRIM, num INT, parent_num INT, UNIQUE (fonds, num),
+          FOREIGN KEY (fonds, parent_num) REFERENCES u (fonds, num));
+        INSERT INTO u VALUES ('StA', 1, NULL), ('StA ', 2, 1), ('StA', 3, 2)
+        """;
+    assertThat(scanRows(createCatalog(directory, sql, "tables: all"), 0))
+        .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
+  }
+
+  @Test
+  void joinsTwoParentsUnderRtrim() throws Exception {
+    String sql =
+        """
+        CREATE TABLE a (code TEXT COLLATE RTRIM PRIMARY KEY); INSERT INTO a VALUES ('StA');
+        CREATE TABLE b (code TEXT COLLATE RTRIM PRIMARY KEY); INSERT INTO b VALUES ('StA  ');
+        CREATE TABLE c (code TEXT COLLATE RTRIM REFERENCES a REFERENCES b); INSERT INTO c VALUES ('StA ')
+        """;
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    assertThat(scanRows(catalog, 2))
+        .hasSize(1)
+        .isEqualTo(scanRows(catalog, 0))
+        .isEqualTo(scanRows(catalog, 1));
+  }
+
+  @Test
+  void joinsTwoCompositeKeysToOneTable() throws Exception {
+    ForeignKeyJoins.assertKeysToOneTableJoin(
+        createCatalog(
+            directory, ForeignKeyJoins.formatKeysToOneTable("TEXT COLLATE NOCASE"), "tables: all"));
+  }
+
+  @Test
   void joinsChildrenOfAnUnpublishedParentThatDifferInSpelling() throws Exception {
     String sql =
         """

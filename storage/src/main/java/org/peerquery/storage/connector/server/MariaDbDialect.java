@@ -546,7 +546,8 @@ final class MariaDbDialect implements Dialect {
     return isBinary(typeName)
         ? column.withReadSql(
             Storage.BINARY_KEY,
-            ValueLimit.formatReadSql(Storage.BINARY_KEY, quoted, "lower(hex(" + quoted + "))"),
+            ValueLimit.formatReadSql(
+                Storage.BINARY_KEY, quoted + " IS NULL", "lower(hex(" + quoted + "))"),
             true)
         : column;
   }
@@ -769,10 +770,13 @@ final class MariaDbDialect implements Dialect {
             ? "IF(unix_timestamp(%1$s) = 0, CAST(%1$s AS CHAR), %2$s)"
                 .formatted(quoted, formatUtcTime("unix_timestamp(" + quoted + ")"))
             : "CAST(" + quoted + conversion + " AS CHAR)";
+    // MySQL 9 folds `IS NULL` to false for a view's constant, also in the row that an outer join
+    // pads.
+    String nullConditionSql = "coalesce(octet_length(" + quoted + "), -1) < 0";
     String readSql =
         isBinary(baseName)
             ? ValueLimit.formatBinarySql(quoted)
-            : ValueLimit.formatReadSql(storage, quoted, textSql);
+            : ValueLimit.formatReadSql(storage, nullConditionSql, textSql);
     String parameterSql = "?";
     TextOrder order = null;
     IndexUse indexLimit = IndexUse.ORDER;

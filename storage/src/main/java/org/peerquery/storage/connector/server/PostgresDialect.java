@@ -617,7 +617,8 @@ final class PostgresDialect implements Dialect {
     return typeName.equals("bytea")
         ? column.withReadSql(
             Storage.BINARY_KEY,
-            ValueLimit.formatReadSql(Storage.BINARY_KEY, quoted, "encode(" + quoted + ", 'hex')"),
+            ValueLimit.formatReadSql(
+                Storage.BINARY_KEY, quoted + " IS NULL", "encode(" + quoted + ", 'hex')"),
             true)
         : column;
   }
@@ -777,7 +778,7 @@ final class PostgresDialect implements Dialect {
           default -> quoted;
         };
     String textSql = value + "::text";
-    String readSql = ValueLimit.formatReadSql(storage, textSql, textSql);
+    String readSql = ValueLimit.formatReadSql(storage, textSql + " IS NULL", textSql);
     String validTextPatternSql = PostgresEncodings.findValidTextPatternSql(connection);
     if (typeName.equals("bytea")) {
       readSql = ValueLimit.formatBinarySql(quoted);

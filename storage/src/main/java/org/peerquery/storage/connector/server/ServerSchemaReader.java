@@ -29,10 +29,36 @@ final class ServerSchemaReader implements SchemaReader {
 
   /**
    * A view has invalid references, a missing definer, an illegal mix of collations, an ambiguous
-   * name, or a UNION or column list of another width.
+   * name, a UNION or column list of another width, no FULLTEXT index for its MATCH, or an operand
+   * of the wrong type or character set.
    */
   private static final Set<Integer> MARIADB_INVALID_VIEW_ERRORS =
-      Set.of(1356, MARIADB_ACCESS_DENIED_ERROR, 1449, 1267, 1052, 1222, 1353, 4002);
+      Set.of(
+          1356,
+          MARIADB_ACCESS_DENIED_ERROR,
+          1449,
+          1267,
+          1270,
+          1271,
+          1052,
+          1222,
+          1353,
+          4002,
+          1191,
+          1214,
+          1283,
+          1525,
+          3854,
+          3995,
+          4078,
+          4079);
+
+  /**
+   * The SQLSTATE classes of an unsupported feature, a subquery of another width, a constant that
+   * its type rejects, an unknown schema, and a syntax or access error.
+   */
+  private static final List<String> DEFINITION_ERROR_CLASSES =
+      List.of("0A", "21", "22", "3F", "42");
 
   private static final String POSTGRES_UNPOPULATED_VIEW_STATE = "55000";
 
@@ -234,8 +260,7 @@ final class ServerSchemaReader implements SchemaReader {
 
   static boolean isDefinitionError(SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
-    return state.startsWith("42")
-        || state.startsWith("0A")
+    return DEFINITION_ERROR_CLASSES.stream().anyMatch(state::startsWith)
         || state.equals(POSTGRES_UNPOPULATED_VIEW_STATE)
         || MARIADB_INVALID_VIEW_ERRORS.contains(failure.getErrorCode());
   }

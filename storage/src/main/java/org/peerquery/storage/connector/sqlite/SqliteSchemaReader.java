@@ -250,16 +250,19 @@ final class SqliteSchemaReader implements SchemaReader {
 
   @Override
   public String findIndexHint(TableColumn column) throws SQLException {
+    boolean ignoresTrailingSpaces =
+        equalsLetter(column.table().fromSql(), quoteIdentifier(column.column().name()), "a ");
     List<String> indexNames =
         Jdbc.queryColumn(
             connection,
             """
             SELECT i.name FROM pragma_index_list(?) i, pragma_index_xinfo(i.name) c
-            WHERE c.seqno = 0 AND c.name = ? AND upper(c.coll) = 'NOCASE' AND NOT i.partial
+            WHERE c.seqno = 0 AND c.name = ? AND upper(c.coll) = ? AND NOT i.partial
             ORDER BY i.origin <> 'pk', NOT i."unique", i.name
             """,
             column.table().name(),
-            column.column().name());
+            column.column().name(),
+            ignoresTrailingSpaces ? "RTRIM" : NOCASE);
     return indexNames.isEmpty() || column.table().view()
         ? ""
         : " INDEXED BY " + quoteIdentifier(indexNames.getFirst());
