@@ -78,12 +78,15 @@ public final class KeyClassifier {
       }
     }
     KeyClassifier classifier = new KeyClassifier(mapping, sourceLayout, targetLayout, links);
-    return usesByLabel.entrySet().stream()
-        .map(
-            entry ->
-                classifier.classifyKey(
-                    entry.getKey(), KeyUse.unifyTypes(entry.getValue(), targetLayout)))
-        .toList();
+    return CompositeKeys.groupPrefixesByValue(
+        usesByLabel.entrySet().stream()
+            .map(
+                entry ->
+                    classifier.classifyKey(
+                        entry.getKey(), KeyUse.unifyTypes(entry.getValue(), targetLayout)))
+            .toList(),
+        links,
+        targetLayout);
   }
 
   private MappingKey classifyKey(String label, List<KeyUse> uses) {

@@ -23,7 +23,8 @@ final class RecordCheck {
 
   /**
    * Returns the rules that fill no record key, and start from a table that their main table refers
-   * to. All letters of one sender then have that sender's record.
+   * to. All letters of one sender then have that sender's record. Also returns those whose record
+   * key starts with the key of such a table.
    */
   static List<Finding> findSharedRecords(Mapping mapping, MappingGraph graph) {
     Layout source = graph.getLayout(mapping.source());
@@ -48,6 +49,16 @@ final class RecordCheck {
                         mapping.source(),
                         Selects.getTable(select, source, 0).name(),
                         main.name())));
+      }
+      Table group = findGroupTable(select, source, target);
+      if (group != null) {
+        findings.add(
+            Finding.createAtLine(
+                Finding.Kind.SHARED_RECORD,
+                mapping.name(),
+                rule.line(),
+                "shared_record: the key of %s starts with the primary key of %s.%s, so all rows that refer to one row there count as one; select the referring column instead, unless they are parts of that record"
+                    .formatted(target.name(), mapping.source(), group.name())));
       }
     }
     return findings;
@@ -81,6 +92,31 @@ final class RecordCheck {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the table whose primary key starts the record key of {@code target}, if a table that
+   * refers to it fills the rest, as a fonds does before a letter's number. Returns null otherwise,
+   * and if the key starts with a foreign key, which makes the row a part of another record.
+   */
+  private static @Nullable Table findGroupTable(Select select, Layout source, Table target) {
+    List<Integer> key = target.getRecordKey();
+    if (key.size() < 2
+        || target.columns().get(key.getFirst()).referencedTable() != null
+        || !(select.outputs().get(key.getFirst()) instanceof ColumnRef first)
+        || !(select.outputs().get(key.getLast()) instanceof ColumnRef last)
+        || first.fromIndex() == last.fromIndex()) {
+      return null;
+    }
+    Table group = Selects.getTable(select, source, first.fromIndex());
+    Table referring = Selects.getTable(select, source, last.fromIndex());
+    return !group.isCodeTable()
+            && group.primaryKey().contains(first.columnIndex())
+            && referring.recordColumns().isEmpty()
+            && referring.columns().stream()
+                .anyMatch(column -> group.name().equals(column.referencedTable()))
+        ? group
+        : null;
   }
 
   /** A row with a key is linked to others, and is usually a part of their record. */

@@ -3,9 +3,12 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Table;
+import org.peerquery.sql.TestLayouts;
 
 final class KeyCheckTest {
   private static final String SPLIT_BY_SHELFMARK =
@@ -165,5 +168,20 @@ final class KeyCheckTest {
             graph.saveMapping(
                 "INSERT INTO a.letter (title, sender) SELECT i.title, w.name FROM n.item i JOIN n.writer w ON w.item_id = i.id"))
         .isEmpty();
+  }
+
+  @Test
+  void warnsOfACompositeKeyThatGivesLettersTheRecordOfTheirFonds() {
+    var columns = TestLayouts.parseLayout("unit: fonds, num, title").tables().getFirst().columns();
+    graph
+        .addPeers("p", "fonds: code key, name", "letter: id, fonds fonds.code, num, title")
+        .addPeer("u", new Table("unit", columns, List.of(0, 1), List.of(), null, null));
+    String rule =
+        "INSERT INTO u.unit SELECT %s, l.num, l.title FROM p.letter l JOIN p.fonds f ON f.code = l.fonds";
+    assertThat(graph.saveMapping(rule.formatted("f.code")))
+        .singleElement()
+        .asString()
+        .contains("shared_record", "p.fonds");
+    assertThat(graph.saveMapping(rule.formatted("l.fonds"))).isEmpty();
   }
 }

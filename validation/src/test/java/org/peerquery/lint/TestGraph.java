@@ -35,6 +35,11 @@ final class TestGraph {
     return this;
   }
 
+  TestGraph addPeer(String peer, Table table) {
+    layouts.put(peer, new Layout(List.of(table)));
+    return this;
+  }
+
   /** Adds a row to the stored rows of {@code peer}. */
   TestGraph storeRow(String peer, int tableIndex, Object... cells) {
     storedRows
