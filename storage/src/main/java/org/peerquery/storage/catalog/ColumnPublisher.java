@@ -339,6 +339,15 @@ public final class ColumnPublisher {
     return true;
   }
 
+  private boolean hasSearchableParent(List<Settings.KeyPart> parts) throws SQLException {
+    for (Settings.KeyPart part : parts) {
+      if (reader.isSearchable(part.parent())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns {@code child} read as the referenced row spells it, or null if the spellings cannot
    * differ. A value that references no row, or several spellings, keeps its own.
@@ -352,9 +361,7 @@ public final class ColumnPublisher {
     if (settings.findType(declaredParent) != ValueType.TEXT
         || !(publishedNames.contains(visibleParent.table().name())
             || needsUnpublishedSpelling(child, visibleParent))
-        || declaredParts.stream()
-            .noneMatch(
-                part -> part.parent().column().indexed() || part.parent().column().unique())) {
+        || !hasSearchableParent(declaredParts)) {
       return null;
     }
     List<Settings.KeyPart> parts = selectSpellingSource(child, declaredParts);

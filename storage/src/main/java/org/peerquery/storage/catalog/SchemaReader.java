@@ -103,6 +103,14 @@ public interface SchemaReader {
   }
 
   /**
+   * Returns whether an index serves an equality on {@code column}, also under a collation that no
+   * probe uses, such as RTRIM.
+   */
+  default boolean isSearchable(TableColumn column) throws SQLException {
+    return column.column().indexed() || column.column().unique();
+  }
+
+  /**
    * Returns the hint that makes a lookup of the indexed {@code column} return its rows in one fixed
    * order, or the empty text if the engine serves {@code ORDER BY} from the index instead.
    */

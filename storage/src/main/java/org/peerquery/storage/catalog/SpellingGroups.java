@@ -117,11 +117,8 @@ final class SpellingGroups {
     TableColumn parent = source.column();
     boolean startsKey =
         source.keyColumns().size() > 1 && source.keyColumns().getFirst().equals(parent);
-    // A table's index also counts under a collation that no probe uses, such as RTRIM.
-    return parent.column().unique()
-        || (parent.column().indexed() && startsKey)
-        || ((parent.column().indexed() || !parent.table().view())
-            && !reader.findIndexHint(parent).isEmpty());
+    return reader.isSearchable(parent)
+        && (parent.column().unique() || startsKey || !reader.findIndexHint(parent).isEmpty());
   }
 
   /**

@@ -386,6 +386,18 @@ class SqliteKeysTest {
   }
 
   @Test
+  void joinsACompositeKeyUnderRtrim() throws Exception {
+    String sql =
+        """
+        CREATE TABLE box (fonds TEXT COLLATE RTRIM, num INT, PRIMARY KEY (fonds, num));
+        CREATE TABLE letter (fonds TEXT COLLATE RTRIM, num INT, FOREIGN KEY (fonds, num) REFERENCES box);
+        INSERT INTO box VALUES ('StA', 7); INSERT INTO letter VALUES ('StA  ', 7)
+        """;
+    assertThat(scanRows(createCatalog(directory, sql, "tables: all"), 1))
+        .containsExactly("[StA, 7]");
+  }
+
+  @Test
   void joinsTwoParentsUnderRtrim() throws Exception {
     String sql =
         """

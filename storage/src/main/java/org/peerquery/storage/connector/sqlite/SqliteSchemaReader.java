@@ -249,6 +249,11 @@ final class SqliteSchemaReader implements SchemaReader {
   }
 
   @Override
+  public boolean isSearchable(TableColumn column) throws SQLException {
+    return SchemaReader.super.isSearchable(column) || !findIndexHint(column).isEmpty();
+  }
+
+  @Override
   public String findIndexHint(TableColumn column) throws SQLException {
     boolean ignoresTrailingSpaces =
         equalsLetter(column.table().fromSql(), quoteIdentifier(column.column().name()), "a ");
