@@ -152,6 +152,13 @@ public final class Cluster implements AutoCloseable {
             directory.root(),
             current ->
                 current.withPeers(PeerProcesses.locateProcesses(directory, current.peers())));
+    if (cluster.localHost() == null && spansHosts(cluster)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "this cluster has several hosts; start peer '"
+              + name
+              + "' on its host, in the directory that 'cluster up --host' uses there");
+    }
     Optional<Peer> known = cluster.findPeer(name);
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
     if (known.isEmpty()) {
@@ -268,11 +275,18 @@ public final class Cluster implements AutoCloseable {
     return host == null || peer.host().equals(host);
   }
 
+  private static List<String> listHosts(ClusterFile cluster) {
+    return cluster.peers().stream().map(Peer::host).distinct().toList();
+  }
+
+  private static boolean spansHosts(ClusterFile cluster) {
+    List<String> hosts = listHosts(cluster);
+    return hosts.size() > 1 && !hosts.stream().allMatch(PeerSettings::isLoopback);
+  }
+
   private static void checkHost(ClusterFile cluster, @Nullable String host) {
-    List<String> hosts = cluster.peers().stream().map(Peer::host).distinct().toList();
-    if (host == null
-        ? hosts.size() > 1 && !hosts.stream().allMatch(PeerSettings::isLoopback)
-        : !hosts.contains(host)) {
+    List<String> hosts = listHosts(cluster);
+    if (host == null ? spansHosts(cluster) : !hosts.contains(host)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           "--host must name one of the hosts that have peers: " + String.join(", ", hosts));

@@ -25,6 +25,29 @@ class MultipleHostsTest {
   @TempDir Path directory;
 
   @Test
+  void startIsRefusedInADirectoryThatBelongsToNoHost() throws Exception {
+    NetworkDirectory network = createTwoPeerNetwork();
+    Path state = directory.resolve("state");
+    Path hosts =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.1\n" + findExternalAddress() + "\n");
+    runCommand(
+        "cluster",
+        "init",
+        network.root(),
+        "--state",
+        state,
+        "--hosts",
+        hosts,
+        "--base-port",
+        TestPorts.allocatePorts(4));
+    try (TestCluster cluster = new TestCluster(network, state)) {
+      assertThat(runCommand("cluster", "start", "bonn", "--state", state).err())
+          .contains("cluster up --host");
+      assertThat(cluster.getPeer("bonn").pid()).isNull();
+    }
+  }
+
+  @Test
   void hostsSaveLayoutsAndMappingsThatInitCouldNotRead() throws Exception {
     NetworkDirectory network = createTwoPeerNetwork();
     Path first = directory.resolve("first");

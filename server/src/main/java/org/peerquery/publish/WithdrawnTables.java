@@ -1,5 +1,6 @@
 package org.peerquery.publish;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Table;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
+import org.peerquery.security.Secrets;
 import org.peerquery.storage.catalog.AcceptedLayout;
 import org.peerquery.storage.catalog.StoredTables;
 import org.peerquery.storage.config.PeerConfig;
@@ -33,7 +35,7 @@ final class WithdrawnTables {
                 views.addEntries(
                     SnapshotProto.PublishLog.View.newBuilder()
                         .setName(name.text())
-                        .setSqlHash(sql.hashCode())));
+                        .setSqlHash(computeSqlHash(sql))));
     return views.build();
   }
 
@@ -59,7 +61,7 @@ final class WithdrawnTables {
                 views.addEntries(
                     SnapshotProto.PublishLog.View.newBuilder()
                         .setName(name)
-                        .setSqlHash(entry.viewSql().hashCode()));
+                        .setSqlHash(computeSqlHash(entry.viewSql())));
               }
             });
     if (exported != null && current != null) {
@@ -138,6 +140,11 @@ final class WithdrawnTables {
       }
     }
     return selectTables(layout, keptNames);
+  }
+
+  /** The digest comes first, since texts as similar as 'Aa' and 'BB' have one hash code. */
+  private static int computeSqlHash(String sql) {
+    return Secrets.computeDigest(sql.getBytes(StandardCharsets.UTF_8)).hashCode();
   }
 
   private static Map<String, Integer> mapSqlHashes(SnapshotProto.PublishLog.Views views) {

@@ -67,6 +67,17 @@ final class PublisherTest {
   }
 
   @Test
+  void viewsWithTheSameStringHashCodeDiffer() throws Exception {
+    String yaml = "tables: [t]\nviews: {w: \"SELECT v FROM t WHERE v = '%s'\"}";
+    Catalog first =
+        SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", yaml.formatted("Aa"));
+    Catalog second =
+        SqliteFixture.createCatalog(directory, "CREATE TABLE u (v TEXT)", yaml.formatted("BB"));
+    assertThat(WithdrawnTables.encodeViews(first.getConfig()))
+        .isNotEqualTo(WithdrawnTables.encodeViews(second.getConfig()));
+  }
+
+  @Test
   void formerLiveMemberClosesItsDatabaseIfItsDirectoryShowsARecovery() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(
