@@ -374,6 +374,19 @@ class AddressCommandTest {
     startAndLink("gotha");
   }
 
+  @Test
+  void recoveryAtAnotherAddressNeedsTheDeletionOfTheLocationFile() throws Exception {
+    network.killPeer("bonn");
+    appendSettings("bonn", "port=" + network.getPort("moved") + "\n");
+    String command = "peer recover --accept-data-loss --state";
+    Path state = network.resolveFile("bonn", "state");
+    assertThat(CommandNetwork.runWords(command, state).err()).contains("its address has changed");
+    Files.delete(state.resolve("location"));
+    checkSuccess(CommandNetwork.runWords(command, state));
+    network.startPeer("bonn");
+    network.waitUntilReady("bonn");
+  }
+
   private void changeAddress(String peer, String lines) throws IOException {
     appendSettings(peer, lines);
     Files.delete(network.resolveFile(peer, "state/location"));

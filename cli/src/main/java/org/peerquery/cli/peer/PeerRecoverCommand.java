@@ -3,12 +3,12 @@ package org.peerquery.cli.peer;
 import java.nio.file.Path;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
-import org.peerquery.model.Deadline;
 import org.peerquery.registry.node.NetworkRecovery;
 import org.peerquery.registry.voter.InitialLog;
 import org.peerquery.security.Identity;
 import org.peerquery.server.StateDirectory;
 import org.peerquery.server.StateLocation;
+import org.peerquery.transport.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -47,14 +47,20 @@ final class PeerRecoverCommand extends ReportingCommand {
     String name = state.readSettings().name();
     try (var _ = state.acquireLock()) {
       if (acceptsDataLoss) {
-        new StateLocation(state).checkNotCopied();
+        StateLocation location = new StateLocation(state);
+        location.checkNotCopied();
+        for (Member saved : InitialLog.readDirectory(state.path()).members()) {
+          if (saved.name().equals(name)) {
+            location.checkAddress(saved.address(), state.readSettings().address());
+          }
+        }
         long version =
             NetworkRecovery.recoverNetwork(
                 Identity.loadFile(state.getIdentityFile()),
                 state.readSettings().getEgress(),
                 state.path(),
                 !skipsFence,
-                Deadline.afterMillis(FENCE_TIMEOUT_MILLIS));
+                FENCE_TIMEOUT_MILLIS);
         getOut()
             .println(
                 name

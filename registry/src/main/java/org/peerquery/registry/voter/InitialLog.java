@@ -16,6 +16,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
@@ -165,6 +166,10 @@ public final class InitialLog {
         + " (version "
         + image.computeState(Long.MAX_VALUE).getVersion()
         + ")";
+  }
+
+  public static LogPosition readLastPosition(Path stateDirectory) throws IOException {
+    return loadImage(stateDirectory).getLastPosition();
   }
 
   /** Lists the voters as of the last entry of a voter's log. */

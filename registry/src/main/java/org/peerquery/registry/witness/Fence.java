@@ -60,6 +60,13 @@ public final class Fence {
     return awaitedMembers;
   }
 
+  /** Returns the awaited members without the former voters, which would resume if they started. */
+  public List<String> listMembersToStart() {
+    return listAwaitedMembers().stream()
+        .filter(member -> !formerVoters.voters().contains(member))
+        .toList();
+  }
+
   private boolean hasUninformedQuorum(WitnessPolicy policy) {
     Set<String> uninformedHolders = new HashSet<>(policy.listHolders());
     uninformedHolders.removeAll(informedMembers);

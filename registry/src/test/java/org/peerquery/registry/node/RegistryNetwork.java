@@ -163,7 +163,7 @@ public final class RegistryNetwork implements AutoCloseable {
         Egress.DIRECT,
         resolveState(voter),
         requiresFence,
-        Deadline.afterMillis(3_000));
+        3_000);
   }
 
   void backUpState(String name) throws IOException {

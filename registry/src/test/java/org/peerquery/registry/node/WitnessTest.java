@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.transport.Role;
 
 /** Faults in a network of 16 members, whose five voters have witnesses. */
@@ -128,6 +130,44 @@ class WitnessTest {
                       .resolveSibling(voter.equals("a") ? "raft.log.retired" : "raft.log")));
     }
     assertThat(network.startNodes("a").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void recoveryWithTooFewMembersChangesNoMember() throws IOException {
+    long version = network.putEdit("a", "jena", 0);
+    network.stopNodes("a b c d e m1 m2 m3 m4 m5 m6 m7 m8 m9 m10");
+    assertThatThrownBy(() -> network.recoverNetwork("a", true))
+        .hasMessageContaining("could still form a majority")
+        .hasMessageNotContaining("[b, ");
+    assertThat(readDirectoryVersion("jena")).isLessThanOrEqualTo(version);
+
+    network.startNodes("m1 m2 m3 m4 m5 m6 m7 m8 m9 m10 a b c d e");
+    assertThat(network.awaitConfirmation("jena")).isEqualTo(version);
+  }
+
+  @Test
+  @ExpectedToFail("a member cannot undo a fence that the other members failed to complete")
+  void recoveryThatLosesMembersDuringItsFenceChangesNoMember() throws IOException {
+    long version = network.putEdit("a", "jena", 0);
+    network.stopNodes("a b c d e");
+    for (String member : MEMBERS.replace("jena ", "").split(" ", -1)) {
+      var members = (MemberDirectory) network.getNode(member).getAddressBook();
+      File file = network.resolveLog(member).resolveSibling("members").toFile();
+      // A directory in place of the file makes each write fail, from the fence on.
+      members.addChangeListener(
+          () -> {
+            if (members.getVersion() > version) {
+              var _ = file.delete() && file.mkdir();
+            }
+          });
+    }
+    assertThatThrownBy(() -> network.recoverNetwork("a", true))
+        .hasMessageContaining("must be completed");
+    assertThat(readDirectoryVersion("jena")).isLessThanOrEqualTo(version);
+  }
+
+  private long readDirectoryVersion(String member) throws IOException {
+    return MemberDirectory.loadDirectory(network.resolveState(member)).getVersion();
   }
 
   @Test
