@@ -89,6 +89,9 @@ final class LayoutSource {
       accepted =
           isCurrent ? known.restrictNewTables(saved, config) : known.addLayout(saved, config);
     }
+    if (accepted != null) {
+      accepted = accepted.markUnverifiedColumns(savedLayouts);
+    }
     if (initialRecord != null && initialRecord.equals(accepted)) {
       confirmProvisional();
     } else {

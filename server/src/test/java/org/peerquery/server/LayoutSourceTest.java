@@ -2,21 +2,55 @@ package org.peerquery.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.registry.Registry;
 import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.catalog.AcceptedLayout;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.Publishing;
 
 final class LayoutSourceTest {
+  private static final String VIEWS_YAML =
+      """
+      tables: [letter]
+      views:
+        remark: SELECT title, (SELECT note FROM appraisal a WHERE a.id = l.id) AS note FROM letter l
+        holding: SELECT * FROM deposit UNION ALL SELECT * FROM purchase
+      """;
+  private static final String VIEWS_SCHEMA_SQL =
+      """
+      CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT, note TEXT);
+      CREATE TABLE appraisal (id INTEGER PRIMARY KEY);
+      CREATE TABLE deposit (title TEXT, origin TEXT);
+      CREATE TABLE purchase (title TEXT, origin TEXT);
+      """;
+  private static final String REBINDING_SQL =
+      """
+      ALTER TABLE appraisal ADD note TEXT;
+      ALTER TABLE purchase DROP origin;
+      ALTER TABLE purchase ADD seller TEXT;
+      """;
+
+  enum RestoredRecord {
+    NONE,
+    WITHOUT_VIEWS,
+    WITHOUT_SOURCES
+  }
+
   @TempDir Path directory;
 
   @Test
@@ -75,6 +109,79 @@ final class LayoutSourceTest {
             directory.resolve("current"), "CREATE TABLE letter (title TEXT)", "tables: all");
 
     assertThat(restrictLayout(current, earlier)).isEqualTo(earlier);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreKeepsReboundColumnsWithheldUntilTheyAreAccepted(RestoredRecord record)
+      throws Exception {
+    SqliteFixture.createCatalog(directory, VIEWS_SCHEMA_SQL, VIEWS_YAML);
+    Layout first = startCatalog().refreshLayout();
+    SqliteFixture.executeSql(directory, REBINDING_SQL);
+    Layout last = startCatalog(first).refreshLayout();
+    assertThat(listNames(last)).doesNotContain("remark.note", "holding.origin");
+    restoreRecord(record, first);
+
+    assertThat(startCatalog(last, first).refreshLayout()).isEqualTo(last);
+    Catalog restarted = startCatalog(last, first);
+    assertThat(restarted.refreshLayout()).isEqualTo(last);
+    assertThat(restarted.acceptLayout()).contains("remark.note", "holding.origin");
+    assertThat(listNames(startCatalog(last, first).refreshLayout())).isEqualTo(listNames(first));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreWithdrawsNoPublishedViewAndNoColumnThatReturns(RestoredRecord record)
+      throws Exception {
+    String peerYaml = "tables: [letter]\nviews:\n  v: SELECT * FROM letter";
+    SqliteFixture.createCatalog(directory, "CREATE TABLE letter (title TEXT, note TEXT)", peerYaml);
+    Layout first = startCatalog().refreshLayout();
+    SqliteFixture.executeSql(directory, "ALTER TABLE letter DROP note");
+    Layout last = startCatalog(first).refreshLayout();
+    restoreRecord(record, first);
+
+    assertThat(startCatalog(last, first).refreshLayout()).isEqualTo(last);
+    SqliteFixture.executeSql(directory, "ALTER TABLE letter ADD note TEXT");
+    assertThat(startCatalog(last, first).refreshLayout()).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("only the lost record had the columns that the view could read")
+  void restoreWithholdsAColumnThatWasReboundAfterTheLastSavedLayout() throws Exception {
+    SqliteFixture.createCatalog(directory, VIEWS_SCHEMA_SQL, VIEWS_YAML);
+    Layout first = startCatalog().refreshLayout();
+    restoreRecord(RestoredRecord.NONE, first);
+    SqliteFixture.executeSql(directory, REBINDING_SQL);
+
+    assertThat(listNames(startCatalog(first).refreshLayout())).doesNotContain("remark.note");
+  }
+
+  private void restoreRecord(RestoredRecord record, Layout layout) throws IOException {
+    AcceptedLayoutFile file = new StateDirectory(directory).getAcceptedLayoutFile();
+    PeerConfig config = PeerConfig.loadFile(directory.resolve("peer.yaml"), Publishing.DEFAULT);
+    var entries = new HashMap<>(AcceptedLayout.EMPTY.addLayout(layout, config).tables());
+    if (record == RestoredRecord.WITHOUT_VIEWS) {
+      entries.values().removeIf(entry -> !entry.viewSql().isEmpty());
+    }
+    Files.delete(file.path());
+    if (record != RestoredRecord.NONE) {
+      file.saveLayout(new AcceptedLayout(entries));
+    }
+  }
+
+  /** {@code saved} has the newest layout first. */
+  private Catalog startCatalog(Layout... saved) {
+    LayoutSource source =
+        new LayoutSource(
+            new StateDirectory(directory), directory.resolve("peer.yaml"), Publishing.DEFAULT);
+    source.restrictCatalog(createRegistry(saved), "jena", Deadline.afterMillis(60_000)).join();
+    return source.getCatalog();
+  }
+
+  private static List<String> listNames(Layout layout) {
+    return layout.tables().stream()
+        .flatMap(table -> table.columns().stream().map(each -> table.name() + "." + each.name()))
+        .toList();
   }
 
   /** Starts with the record of {@code current}, whose layout was saved after {@code earlier}. */

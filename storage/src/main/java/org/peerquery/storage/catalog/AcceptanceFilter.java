@@ -2,6 +2,7 @@ package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -97,9 +98,24 @@ final class AcceptanceFilter {
                   : storedTables.getNames(),
               reader);
     }
+    // A column that the view lacks now can only return by a change of the recorded sources.
+    List<String> unverifiedNames =
+        acceptsAll || sourceColumns.isEmpty()
+            ? List.of()
+            : previous.unverifiedColumns().stream()
+                .filter(
+                    name ->
+                        !previous.sourceColumns().isEmpty()
+                            || StoredTables.listColumnNames(table).contains(name))
+                .toList();
+    withholdColumns(selected, unverifiedNames);
     entries.put(
         table.name(),
-        new Entry(acceptedNames, viewSql.isEmpty() ? previous.viewSql() : viewSql, sourceColumns));
+        new Entry(
+            acceptedNames,
+            viewSql.isEmpty() ? previous.viewSql() : viewSql,
+            sourceColumns,
+            unverifiedNames));
     for (String baseName : listAmbiguousNames(StoredTables.listColumnNames(table), acceptedNames)) {
       List<TableColumn> ambiguous =
           selected.stream()
@@ -130,11 +146,8 @@ final class AcceptanceFilter {
     }
     Map<String, List<String>> acceptedSources =
         addRenamedSources(recordedSources, currentSources, unrenamedTables);
-    Set<String> reboundNames = reader.findReboundColumns(view, acceptedSources);
     List<TableColumn> rebound =
-        selected.stream().filter(column -> reboundNames.contains(column.column().name())).toList();
-    rebound.forEach(column -> hiddenNames.add(column.toString()));
-    selected.removeAll(rebound);
+        withholdColumns(selected, reader.findReboundColumns(view, acceptedSources));
     Map<String, List<String>> nextSources = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     nextSources.putAll(acceptedSources);
     currentSources.forEach(
@@ -144,6 +157,15 @@ final class AcceptanceFilter {
                 columns,
                 (known, _) -> rebound.isEmpty() ? addNames(known, columns) : known));
     return Map.copyOf(nextSources);
+  }
+
+  /** Removes the columns with {@code names} from {@code selected}, and returns them. */
+  private List<TableColumn> withholdColumns(List<TableColumn> selected, Collection<String> names) {
+    List<TableColumn> withheld =
+        selected.stream().filter(column -> names.contains(column.column().name())).toList();
+    withheld.forEach(column -> hiddenNames.add(column.toString()));
+    selected.removeAll(withheld);
+    return withheld;
   }
 
   /**

@@ -26,11 +26,16 @@ public record AcceptedLayout(Map<String, Entry> tables) {
    *     its name, or else empty
    * @param sourceColumns for a view, the columns of the tables that it may read, under which its
    *     names have their accepted meaning. It keeps the dropped columns.
+   * @param unverifiedColumns those of {@code columns} that may have been withheld as rebound while
+   *     {@code sourceColumns} were unknown. A view withholds them until they are accepted again.
    */
   public record Entry(
-      List<String> columns, String viewSql, Map<String, List<String>> sourceColumns) {
+      List<String> columns,
+      String viewSql,
+      Map<String, List<String>> sourceColumns,
+      List<String> unverifiedColumns) {
     public Entry(List<String> columns, String viewSql) {
-      this(columns, viewSql, Map.of());
+      this(columns, viewSql, Map.of(), List.of());
     }
   }
 
@@ -56,7 +61,11 @@ public record AcceptedLayout(Map<String, Entry> tables) {
       if (!columns.equals(known)) {
         merged.put(
             table.name(),
-            new Entry(columns, viewsByName.getOrDefault(table.name(), ""), entry.sourceColumns()));
+            new Entry(
+                columns,
+                viewsByName.getOrDefault(table.name(), ""),
+                entry.sourceColumns(),
+                entry.unverifiedColumns()));
       }
     }
     return new AcceptedLayout(merged);
@@ -85,6 +94,38 @@ public record AcceptedLayout(Map<String, Entry> tables) {
               }
             });
     return new AcceptedLayout(merged);
+  }
+
+  /**
+   * Sets {@link Entry#unverifiedColumns} of each entry without sources to the columns that only
+   * earlier layouts have. A layout does not say why it lacks one, or which tables are views.
+   *
+   * @param savedLayouts the newest first
+   */
+  public AcceptedLayout markUnverifiedColumns(List<Layout> savedLayouts) {
+    Map<String, Entry> marked = new HashMap<>(tables);
+    marked.replaceAll(
+        (name, entry) -> {
+          if (savedLayouts.isEmpty() || !entry.sourceColumns().isEmpty()) {
+            return entry;
+          }
+          List<String> lastColumns = streamColumnNames(savedLayouts.getFirst(), name).toList();
+          List<String> unverifiedColumns =
+              savedLayouts.stream()
+                  .flatMap(layout -> streamColumnNames(layout, name))
+                  .distinct()
+                  .filter(column -> entry.columns().contains(column))
+                  .filter(column -> !lastColumns.contains(column))
+                  .toList();
+          return new Entry(entry.columns(), entry.viewSql(), Map.of(), unverifiedColumns);
+        });
+    return new AcceptedLayout(marked);
+  }
+
+  private static Stream<String> streamColumnNames(Layout layout, String tableName) {
+    return layout.tables().stream()
+        .filter(table -> table.name().equals(tableName))
+        .flatMap(table -> table.columns().stream().map(Column::name));
   }
 
   /** Returns whether {@code other} differs at most in the SQL and the sources of views. */
