@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.registry.node.MemberDirectory;
 
 /** Members whose record of personal tokens is restored from before a revocation. */
 class RestoredTokensTest {
@@ -117,6 +119,66 @@ class RestoredTokensTest {
     network.startPeer("jena");
     network.waitUntilReady("bonn");
     assertThat(listMembers("bonn", revoked).err()).contains("token");
+  }
+
+  @Test
+  void backupThatNamesAFormerVoterRevivesNoToken() throws IOException {
+    String revoked = createToken("gotha", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
+    Path memberFile = network.resolveFile("gotha", "state/registry/members");
+    byte[] memberBackup = Files.readAllBytes(memberFile);
+    for (String voter : List.of("jena", "halle", "weimar")) {
+      startMember(voter);
+      checkSuccess(network.callPeer("bonn", "peer role grant voter " + voter));
+    }
+    checkSuccess(network.callPeer("bonn", "peer role revoke voter bonn"));
+    // The restart makes gotha read the new voters before it revokes the token.
+    network.killPeer("gotha");
+    network.startPeer("gotha");
+    network.waitUntilReady("gotha");
+    checkSuccess(network.callPeer("gotha", "peer token revoke revoked"));
+    waitUntil(
+        "the voters have stored the revocation",
+        () -> Stream.of("jena", "halle", "weimar").allMatch(this::holdsRevocations));
+    network.killPeer("gotha");
+    Files.write(memberFile, memberBackup);
+    restoreTokens("gotha", backup);
+    network.waitUntilReady("gotha");
+
+    assertThat(listMembers("gotha", revoked).err()).contains("token");
+  }
+
+  @Test
+  void newVoterCopiesTheRevocationsOfAMemberThatIsDown() throws IOException {
+    String revoked = createToken("gotha", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
+    checkSuccess(network.callPeer("gotha", "peer token revoke revoked"));
+    waitUntil("bonn has stored the revocation", () -> holdsRevocations("bonn"));
+    network.killPeer("gotha");
+    startMember("jena");
+    checkSuccess(network.callPeer("bonn", "peer replace-voter bonn jena"));
+    waitUntil("jena has copied the revocation", () -> holdsRevocations("jena"));
+    network.killPeer("bonn");
+    MemberDirectory.copyDirectory(
+        network.resolveFile("jena", "state"), network.resolveFile("gotha", "state"));
+    restoreTokens("gotha", backup);
+
+    waitUntil(
+        "gotha has read it", () -> network.readLog("gotha").contains("[revoked] stay revoked"));
+    assertThat(listMembers("gotha", revoked).err()).contains("token");
+  }
+
+  private void startMember(String peer) throws IOException {
+    network.createCatalog(peer);
+    checkSuccess(
+        network.createState(
+            peer, "join " + network.invitePeer("bonn", peer) + " --host 127.0.0.1"));
+    network.startPeer(peer);
+    network.waitUntilReady(peer);
+  }
+
+  private boolean holdsRevocations(String peer) {
+    return Files.exists(network.resolveFile(peer, "state/registry/revocations/gotha"));
   }
 
   private String createToken(String peer, String name) throws IOException {

@@ -21,7 +21,7 @@ final class RevocationKeeper implements AutoCloseable {
   private static final long READ_RETRY_MILLIS = 250;
   private static final long WRITE_RETRY_MILLIS = 5_000;
 
-  /** Reaches new voters, and holders that have lost their disk or missed the first read. */
+  /** Reaches holders that have lost their disk or missed the first read. */
   private static final long REFRESH_MILLIS = 60_000;
 
   private final PersonalTokens tokens;
@@ -43,6 +43,11 @@ final class RevocationKeeper implements AutoCloseable {
   }
 
   void startExchanges() {
+    exchange.addVoterListener(this::requestExchange);
+    requestExchange();
+  }
+
+  private void requestExchange() {
     if (!firstRead.isDone() || !tokens.listRevokedIds().isEmpty()) {
       refresh.requestRun();
     }

@@ -78,6 +78,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final NetworkSurvey survey;
   private final VoterReceipts voterReceipts;
   private final RevocationStore revocationStore;
+  private final RevocationCopier revocationCopier;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
@@ -157,6 +158,10 @@ public final class RegistryNode implements Registry, AutoCloseable {
         _ -> CompletableFuture.completedFuture(voterReceipts.encodeReply(service.signReceipt())));
     revocationStore = new RevocationStore(directory.getStateDirectory());
     transport.registerRequestHandler(Protocol.REVOCATIONS, revocationStore::handleRequest);
+    transport.registerRequestHandler(
+        Protocol.REVOCATION_PAGE,
+        request -> revocationStore.handlePageRequest(request, directory.listMembers()));
+    revocationCopier = new RevocationCopier(transport, directory, revocationStore);
     survey = new NetworkSurvey(transport, directory, service.getContacts(), voterReceipts);
     voterDuties =
         new VoterDuties(
@@ -165,6 +170,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
                   new RoleKeeper(transport.getLocalName(), directory, quorumReader, sender);
               return () -> {
                 requestReceipts();
+                revocationCopier.startCopies();
                 survey.refreshIfDue();
                 keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
               };
@@ -538,6 +544,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     }
     // A new voter asks at once, since the one that it replaces may stop within a second.
     requestReceipts();
+    revocationCopier.startCopies();
     service.applyVoterRole();
     voterDuties.setEnabled(directory.hasRole(transport.getLocalName(), Role.VOTER));
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
@@ -26,7 +27,8 @@ import org.peerquery.wire.Messages;
  *
  * <p>A write needs a majority of the voters without this member. A read may count this member, so
  * it needs no more voters than a query, and still shares another voter with each write. A sole
- * voter reads from any one holder, so its write needs all of them.
+ * voter reads from any one holder, so its write needs all of them. Neither counts unless the voters
+ * have confirmed the member directory, since a former voter answers too.
  */
 public record RevocationExchange(Transport transport, MemberDirectory members) {
   static final int MAX_ID_COUNT = 1 << 16;
@@ -47,6 +49,8 @@ public record RevocationExchange(Transport transport, MemberDirectory members) {
 
   /** Blocks until each holder has answered or timed out. {@code ids} has the oldest first. */
   public Result exchangeIds(Collection<Long> ids) {
+    boolean isDirectoryConfirmed =
+        Tasks.awaitResultOrNull(members.refreshMembers().thenApply(_ -> true)) != null;
     Directory directory = members.getDirectory();
     String localName = transport.getLocalName();
     Configuration voters =
@@ -80,8 +84,22 @@ public record RevocationExchange(Transport transport, MemberDirectory members) {
         replies.values().stream()
             .flatMap(reply -> reply.getTokenIdsList().stream())
             .collect(Collectors.toSet()),
-        (holders.isEmpty() || !replies.isEmpty()) && voters.isMajorityIn(readers),
-        isWritten && voters.isMajorityIn(writers));
+        isDirectoryConfirmed
+            && (holders.isEmpty() || !replies.isEmpty())
+            && voters.isMajorityIn(readers),
+        isDirectoryConfirmed && isWritten && voters.isMajorityIn(writers));
+  }
+
+  /** Runs {@code listener} after each change of the voters. It must not block. */
+  public void addVoterListener(Runnable listener) {
+    var lastVoters = new AtomicReference<>(members.listVoterNames());
+    members.addChangeListener(
+        () -> {
+          List<String> voters = members.listVoterNames();
+          if (!voters.equals(lastVoters.getAndSet(voters))) {
+            listener.run();
+          }
+        });
   }
 
   /** Returns the last of {@code ids}, as many as a holder stores. */

@@ -62,6 +62,10 @@ public final class Protocol {
   /** Any member tells a refused process whether the voters confirm its removal. */
   public static final MessageType REMOVAL = new MessageType(39, "registry_removal", true);
 
+  /** Any member answers with a page of the revoked personal tokens that it holds for others. */
+  public static final MessageType REVOCATION_PAGE =
+      new MessageType(40, "registry_revocation_page", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 
