@@ -158,6 +158,9 @@ class RestoredTokensTest {
     startMember("jena");
     checkSuccess(network.callPeer("bonn", "peer replace-voter bonn jena"));
     waitUntil("jena has copied the revocation", () -> holdsRevocations("jena"));
+    waitUntil(
+        "jena saves changes as the sole voter",
+        () -> network.callPeer("jena", "peer role grant relay jena").exitStatus() == 0);
     network.killPeer("bonn");
     MemberDirectory.copyDirectory(
         network.resolveFile("jena", "state"), network.resolveFile("gotha", "state"));
