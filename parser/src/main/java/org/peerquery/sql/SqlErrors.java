@@ -39,8 +39,7 @@ final class SqlErrors {
   }
 
   static String quoteExcerpt(Object value) {
-    String text =
-        value.toString().replace(SqlLexer.DOT_MASK, ".").replace(SqlLexer.BACKSLASH_MASK, '\\');
+    String text = SqlLexer.unmaskText(value.toString());
     return "'"
         + (text.codePointCount(0, text.length()) <= MAX_EXCERPT_LENGTH
             ? text

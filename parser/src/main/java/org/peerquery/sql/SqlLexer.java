@@ -28,7 +28,10 @@ final class SqlLexer {
    * Stands in for a dot in a quoted name, at which JSqlParser would split the name. SQL text cannot
    * contain this unpaired surrogate.
    */
-  static final String DOT_MASK = "\uDBFF_";
+  private static final String DOT_MASK = "\uDBFF_";
+
+  /** Stands in for an at sign in a quoted name, which JSqlParser would read as a database link. */
+  private static final String AT_SIGN_MASK = "\uDBFF-";
 
   private static final class CharacterStream extends SimpleCharStream {
     CharacterStream(String text) {
@@ -69,6 +72,16 @@ final class SqlLexer {
   /** Returns the token of {@code image}, which is one keyword, name or symbol. */
   static Token createToken(String image) {
     return new SqlLexer(image).readToken();
+  }
+
+  /** Masks the characters at which JSqlParser would split the quoted name {@code image}. */
+  static String maskQuotedName(String image) {
+    return image.replace(".", DOT_MASK).replace("@", AT_SIGN_MASK);
+  }
+
+  /** Restores each masked character of {@code text}. */
+  static String unmaskText(String text) {
+    return text.replace(DOT_MASK, ".").replace(AT_SIGN_MASK, "@").replace(BACKSLASH_MASK, '\\');
   }
 
   /** Returns whether more than white space follows a Unicode line separator in {@code text}. */

@@ -31,11 +31,7 @@ final class SqlStatement {
   static String unquoteToken(String image) {
     String quote = image.substring(0, 1);
     return Values.normalizeText(
-        image
-            .substring(1, image.length() - 1)
-            .replace(quote + quote, quote)
-            .replace(SqlLexer.DOT_MASK, ".")
-            .replace(SqlLexer.BACKSLASH_MASK, '\\'));
+        SqlLexer.unmaskText(image.substring(1, image.length() - 1).replace(quote + quote, quote)));
   }
 
   int getLine() {

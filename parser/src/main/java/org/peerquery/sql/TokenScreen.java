@@ -74,7 +74,7 @@ final class TokenScreen {
         checkClauseOrder(token, image);
         countToken(token, image, index);
         if (token.kind == CCJSqlParserConstants.S_QUOTED_IDENTIFIER) {
-          token.image = token.image.replace(".", SqlLexer.DOT_MASK);
+          token.image = SqlLexer.maskQuotedName(token.image);
         }
         screenedTokens.add(token);
       }

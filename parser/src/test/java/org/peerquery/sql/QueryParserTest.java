@@ -57,6 +57,22 @@ class QueryParserTest {
   }
 
   @Test
+  void readsAQuotedNameWithAnAtSignAsOneName() {
+    Layout layout = TestLayouts.parseLayout("item@1.x: title, @id");
+    for (String sql :
+        List.of(
+            "SELECT \"@id\" FROM \"item@1.x\"",
+            "SELECT \"item@1.x\".\"@id\" FROM bonn.\"item@1.x\"",
+            "SELECT \"a@\".\"@id\" FROM \"item@1.x\" \"a@\" ORDER BY \"@id\"")) {
+      Query query = parser.parseQuery(sql, List.of(), "bonn", layout);
+      assertThat(query.branches().getFirst().outputs()).containsExactly(new ColumnRef(0, 1));
+      assertThat(query.columnNames()).containsExactly("@id");
+    }
+    assertThatThrownBy(() -> parseQuery("SELECT title FROM \"letter@bonn\""))
+        .hasMessageContaining("letter@bonn");
+  }
+
+  @Test
   void readsAQuotedNameWithADotAsOneName() {
     Layout layout = TestLayouts.parseLayout("dc.item: title, dc.title");
     for (String sql :
