@@ -305,6 +305,26 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
+  void unionOfJoinsIsWithheldOnlyIfANewColumnShiftsOneBranch() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            "join_order",
+            "CREATE TABLE gift (title TEXT); CREATE TABLE loan (due VARCHAR(20))",
+            """
+            tables: []
+            views:
+              opposite: SELECT * FROM gift, loan UNION SELECT * FROM loan, gift
+              computed: SELECT upper(due) AS due FROM (SELECT * FROM gift, loan UNION ALL SELECT * FROM loan, gift) u
+              same_order: SELECT * FROM gift, loan UNION SELECT * FROM gift, loan
+              by_name: SELECT due FROM (SELECT * FROM gift, loan) a UNION SELECT title FROM (SELECT * FROM loan, gift) b
+            """);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql("join_order", "ALTER TABLE gift ADD donor TEXT");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .containsExactly("by_name.due", "same_order.title", "same_order.due");
+  }
+
+  @Test
   void columnNumberOverAShiftedWildcardIsWithheld() throws Exception {
     Catalog catalog =
         createAcceptedCatalog(

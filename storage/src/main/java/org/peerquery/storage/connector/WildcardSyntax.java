@@ -22,12 +22,16 @@ public final class WildcardSyntax {
   private static final Pattern ROW_LIMIT =
       Pattern.compile("(?i)\\b(LIMIT|OFFSET|FETCH|DISTINCT\\s+ON)\\b");
 
+  private static final Pattern SET_OPERATOR = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
+
   /** The numbers of items before and after a wildcard in its select list. */
   private record Neighbors(int precedingCount, int followingCount) {}
 
   private final Set<Neighbors> wildcardNeighbors = new HashSet<>();
   private int maxOrdinal;
   private boolean hasUnequalBranches;
+  private boolean hasSetOperator;
+  private boolean hasWildcard;
 
   public WildcardSyntax(List<String> sqls) {
     sqls.forEach(sql -> splitNestingLevels(sql).forEach(this::scanLevel));
@@ -49,6 +53,14 @@ public final class WildcardSyntax {
   /** Like {@link #hasUnequalOffsets}, for the select lists of one {@code UNION}. */
   boolean hasUnequalBranches() {
     return hasUnequalBranches;
+  }
+
+  /**
+   * Returns whether a branch of a {@code UNION}, {@code INTERSECT} or {@code EXCEPT} may select a
+   * wildcard.
+   */
+  public boolean hasWildcardBranch() {
+    return hasSetOperator && hasWildcard;
   }
 
   private static boolean containsUnequalOffsets(Set<Neighbors> neighbors) {
@@ -79,6 +91,8 @@ public final class WildcardSyntax {
         branchNeighbors.addAll(listNeighbors);
       }
     }
+    hasSetOperator |= SET_OPERATOR.matcher(sql).find();
+    hasWildcard |= !levelNeighbors.isEmpty();
     wildcardNeighbors.addAll(branchNeighbors);
     hasUnequalBranches |= containsUnequalOffsets(branchNeighbors);
     for (Matcher keys = KEY_LIST.matcher(sql); !levelNeighbors.isEmpty() && keys.find(); ) {

@@ -10,11 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -430,10 +430,45 @@ class AcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail("both branches keep the same width, and SQLite has no types that show the shift")
   void unionOfJoinsInOppositeOrderReadsNoNewColumn() throws Exception {
     executeSql(directory, "CREATE TABLE loan (due TEXT)");
     Catalog catalog = startView("v", "SELECT * FROM person, loan UNION SELECT * FROM loan, person");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).doesNotContain("v.due");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT due FROM opposite
+          true  | WITH u AS (SELECT * FROM person, loan UNION ALL SELECT * FROM loan, person) SELECT due FROM u
+          true  | SELECT p.*, l.* FROM person p, loan l UNION ALL SELECT l.*, p.* FROM person p, loan l
+          false | SELECT * FROM person, loan UNION SELECT * FROM person, loan
+          false | SELECT * FROM loan, person UNION ALL SELECT * FROM loan, person
+          false | SELECT due FROM (SELECT * FROM person, loan) UNION SELECT name FROM (SELECT * FROM loan, person)
+          """)
+  void unionOfJoinsIsWithheldOnlyIfANewColumnShiftsOneBranch(boolean isWithheld, String sql)
+      throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE loan (due TEXT); CREATE VIEW opposite AS SELECT * FROM person, loan UNION SELECT * FROM loan, person");
+    Catalog catalog = startView("v", sql);
+    assertThat(listPublished(catalog)).contains("v.due");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog).contains("v.due")).isEqualTo(!isWithheld);
+  }
+
+  @Test
+  @ExpectedToFail("only the type of a selected column shows the shift, and the cast replaces it")
+  void expressionOverAUnionOfJoinsInOppositeOrderReadsNoNewColumn() throws Exception {
+    executeSql(directory, "CREATE TABLE loan (due TEXT)");
+    Catalog catalog =
+        startView(
+            "v",
+            "SELECT CAST(due AS TEXT) AS due FROM (SELECT * FROM person, loan UNION SELECT * FROM loan, person)");
+    assertThat(listPublished(catalog)).contains("v.due");
     executeSql(directory, "ALTER TABLE person ADD note TEXT");
     assertThat(listPublished(catalog)).doesNotContain("v.due");
   }

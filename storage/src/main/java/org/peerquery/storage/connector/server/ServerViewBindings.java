@@ -60,6 +60,9 @@ final class ServerViewBindings {
   private static final Pattern WITH_CLAUSE_START =
       Pattern.compile("(?i)\\bWITH\\s++(?:RECURSIVE\\s++)?+(?!(?:ROLLUP|TIES|QUERY)\\b)");
 
+  /** In MariaDB and MySQL, a {@code UNION} with this value has its type, whatever the other is. */
+  private static final String LONG_BINARY_SQL = "CAST('' AS BINARY(70000))";
+
   private interface Probe {
     @Nullable List<String> runStatement() throws SQLException;
   }
@@ -328,11 +331,14 @@ final class ServerViewBindings {
   /**
    * Returns whether the view is valid with both widths of a changed source, although a new last
    * column takes the name of another. That needs a {@code UNION} that reads the source in each
-   * branch, or a list of fewer names than columns. Only the types of PostgreSQL show it.
+   * branch, or in PostgreSQL a list of fewer names than columns.
    */
   private boolean hasWidthDependentColumn(List<ColumnChange> changes) throws SQLException {
     List<String> sourceKeys = changes.stream().map(ColumnChange::source).distinct().toList();
-    if (sourceKeys.isEmpty() || !dialect.hasRowValues() || !containsPattern(WILDCARD)) {
+    if (sourceKeys.isEmpty()
+        || !(dialect.hasRowValues()
+            ? containsPattern(WILDCARD)
+            : new WildcardSyntax(List.of(view.fromSql())).hasWildcardBranch())) {
       return false;
     }
     List<String> signature = readSignature(sourceKeys, 0);
@@ -355,7 +361,42 @@ final class ServerViewBindings {
         };
     return signature != null
         && readSignature("1", sourceKeys, earlierItems) != null
-        && !signature.equals(readSignature(formatColumnList(), sourceKeys, widerItems));
+        && (dialect.hasRowValues()
+            ? !signature.equals(readSignature(formatColumnList(), sourceKeys, widerItems))
+            : unitesChangedColumn(changes, sourceKeys, signature));
+  }
+
+  /**
+   * Returns whether a column of {@code signature} with an unchanged name gets another type if the
+   * changed columns are binary.
+   */
+  private boolean unitesChangedColumn(
+      List<ColumnChange> changes, List<String> sourceKeys, List<String> signature)
+      throws SQLException {
+    List<String> markedSignature =
+        readSignature(formatColumnList(), sourceKeys, source -> listMarkedColumns(source, changes));
+    List<String> addedNames =
+        changes.stream().filter(ColumnChange::isAdded).map(ColumnChange::column).toList();
+    return markedSignature != null
+        && IntStream.iterate(0, index -> index < signature.size(), index -> index + 2)
+            .filter(index -> StoredTables.findName(addedNames, signature.get(index)) == null)
+            .anyMatch(index -> !signature.get(index + 1).equals(markedSignature.get(index + 1)));
+  }
+
+  private List<String> listMarkedColumns(ViewSource source, List<ColumnChange> changes) {
+    List<String> items = new ArrayList<>(listColumns(source));
+    for (int index = 0; index < changes.size(); index++) {
+      ColumnChange change = changes.get(index);
+      if (change.source().equals(source.getKey())) {
+        String columnSql = dialect.quoteIdentifier(change.column());
+        if (change.isAdded()) {
+          items.set(items.indexOf(columnSql), LONG_BINARY_SQL + " AS " + columnSql);
+        } else {
+          items.add(LONG_BINARY_SQL + " AS " + formatAbsentName(index));
+        }
+      }
+    }
+    return items;
   }
 
   /** Returns whether the view keeps its columns with an extra item before any one wildcard. */

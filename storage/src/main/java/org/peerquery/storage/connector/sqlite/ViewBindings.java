@@ -8,10 +8,13 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +101,9 @@ final class ViewBindings {
       if (expandsViews) {
         sqls.addAll(definitionsBySource.values());
       }
+      WildcardSyntax syntax = new WildcardSyntax(sqls);
       if (sourceChanges.hasMisalignedWildcard(
-          new WildcardSyntax(sqls), sources -> compilesWithExtraColumns(sources, expandsViews))) {
+          syntax, sources -> compilesWithExtraColumns(sources, expandsViews))) {
         return Set.copyOf(StoredTables.listColumnNames(view));
       }
       List<ColumnChange> changes =
@@ -108,6 +112,9 @@ final class ViewBindings {
               .toList();
       if (changes.isEmpty()) {
         continue;
+      }
+      if (syntax.hasWildcardBranch() && unitesChangedColumn(changes, expandsViews)) {
+        return Set.copyOf(StoredTables.listColumnNames(view));
       }
       try (Connection current = createSchema(changes, List.of(), expandsViews)) {
         if (compileColumns(current, StoredTables.listColumnNames(view)) == null) {
@@ -134,6 +141,62 @@ final class ViewBindings {
     try (Connection schema = createSchema(absentColumns, List.of(), expandsViews)) {
       // SQLite checks the width of a scalar subquery only if its column is selected.
       return compileSelect(schema, "*") != null;
+    }
+  }
+
+  /**
+   * Returns whether a view that was valid before {@code changes} unites a changed column with an
+   * unchanged one, as {@code SELECT * FROM a, b UNION SELECT * FROM b, a} does. SQLite reports the
+   * type {@code BLOB} for a column whose branches have text and numeric affinity.
+   */
+  private boolean unitesChangedColumn(List<ColumnChange> changes, boolean expandsViews)
+      throws SQLException {
+    try (Connection earlier = createTypedSchema(changes, null, expandsViews);
+        Connection uniform = createTypedSchema(changes, "TEXT", expandsViews);
+        Connection marked = createTypedSchema(changes, "INTEGER", expandsViews)) {
+      return compileSelect(earlier, "*") != null
+          && !listMixedColumns(uniform).containsAll(listMixedColumns(marked));
+    }
+  }
+
+  /**
+   * Returns a schema whose changed columns have {@code changedType}, and all others {@code TEXT}.
+   * If that is null, the tables have only their earlier columns.
+   */
+  private Connection createTypedSchema(
+      List<ColumnChange> changes, @Nullable String changedType, boolean expandsViews)
+      throws SQLException {
+    return createSchema(
+        expandsViews,
+        source -> {
+          Map<String, String> typesByColumn = new LinkedHashMap<>();
+          Objects.requireNonNull(columnsBySource.get(source))
+              .forEach(column -> typesByColumn.put(column, "TEXT"));
+          for (ColumnChange change : changes) {
+            if (change.source().equals(source)) {
+              if (changedType == null && change.isAdded()) {
+                typesByColumn.remove(change.column());
+              } else {
+                typesByColumn.put(change.column(), Objects.requireNonNullElse(changedType, "TEXT"));
+              }
+            }
+          }
+          return typesByColumn.entrySet().stream()
+              .map(column -> Jdbc.quoteIdentifier(column.getKey()) + " " + column.getValue())
+              .collect(Collectors.joining(", "));
+        });
+  }
+
+  /** Returns the columns of type {@code BLOB} in the view, or none if it is invalid. */
+  private List<String> listMixedColumns(Connection schema) throws SQLException {
+    try {
+      Jdbc.executeSql(
+          schema, normalizeSql("CREATE VIEW peerquery_typed AS SELECT * FROM " + view.fromSql()));
+      return Jdbc.queryColumn(
+          schema, "SELECT name FROM pragma_table_info('peerquery_typed') WHERE type = 'BLOB'");
+    } catch (SQLException e) {
+      requireInvalidSql(e);
+      return List.of();
     }
   }
 
@@ -175,29 +238,40 @@ final class ViewBindings {
   private Connection createSchema(
       List<ColumnChange> changes, List<ColumnChange> revertedChanges, boolean expandsViews)
       throws SQLException {
-    Connection schema = new SQLiteConfig().createConnection("jdbc:sqlite::memory:");
-    try {
-      for (Map.Entry<String, List<String>> source : columnsBySource.entrySet()) {
-        List<String> columns = new ArrayList<>(source.getValue());
-        for (int index = 0; index < changes.size(); index++) {
-          ColumnChange change = changes.get(index);
-          if (change.source().equals(source.getKey())) {
-            if (!change.isAdded()) {
-              columns.add(change.column());
-            }
-            if (change.isAdded() == revertedChanges.contains(change)) {
-              columns.set(columns.indexOf(change.column()), "peerquery_absent_" + index);
+    return createSchema(
+        expandsViews,
+        source -> {
+          List<String> columns =
+              new ArrayList<>(Objects.requireNonNull(columnsBySource.get(source)));
+          for (int index = 0; index < changes.size(); index++) {
+            ColumnChange change = changes.get(index);
+            if (change.source().equals(source)) {
+              if (!change.isAdded()) {
+                columns.add(change.column());
+              }
+              if (change.isAdded() == revertedChanges.contains(change)) {
+                columns.set(columns.indexOf(change.column()), "peerquery_absent_" + index);
+              }
             }
           }
-        }
-        String definition = expandsViews ? definitionsBySource.get(source.getKey()) : null;
+          return formatNames(columns);
+        });
+  }
+
+  /** {@code columnsFormatter} returns the column definitions for the name of a source. */
+  private Connection createSchema(boolean expandsViews, UnaryOperator<String> columnsFormatter)
+      throws SQLException {
+    Connection schema = new SQLiteConfig().createConnection("jdbc:sqlite::memory:");
+    try {
+      for (String source : columnsBySource.keySet()) {
+        String definition = expandsViews ? definitionsBySource.get(source) : null;
         try {
           Jdbc.executeSql(
               schema,
               definition != null
                   ? normalizeSql(definition)
                   : "CREATE TABLE %s (%s)"
-                      .formatted(Jdbc.quoteIdentifier(source.getKey()), formatNames(columns)));
+                      .formatted(Jdbc.quoteIdentifier(source), columnsFormatter.apply(source)));
         } catch (SQLException e) {
           requireInvalidSql(e);
         }
