@@ -57,6 +57,29 @@ class SqliteViewTest {
   }
 
   @Test
+  void probesFindTheValuesOfAFullJoinColumnWithSeveralAffinities() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (box TEXT PRIMARY KEY); INSERT INTO letter VALUES ('7'), ('7a');
+            CREATE TABLE shelf (box INTEGER PRIMARY KEY); INSERT INTO shelf VALUES (7), (8);
+            CREATE VIEW holding AS SELECT box FROM letter FULL JOIN shelf USING (box)
+            """,
+            """
+            tables: [holding]
+            views:
+              natural_join: SELECT * FROM letter NATURAL FULL JOIN shelf
+              opposite: SELECT box FROM shelf FULL JOIN letter USING (box)
+            types: {holding.box: text, natural_join.box: text, opposite.box: text}
+            """);
+    assertThat(
+            ProbeChecker.findMisses(
+                catalog, _ -> List.of(Domain.ofPoints(List.of("7a", "8", "9", "10")))))
+        .isEmpty();
+  }
+
+  @Test
   void probesSelectAmongTheSpellingsThatDistinctKeeps() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(

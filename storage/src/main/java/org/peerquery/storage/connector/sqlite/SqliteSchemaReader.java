@@ -317,11 +317,15 @@ final class SqliteSchemaReader implements SchemaReader {
         && (equalsLetter(fromSql, column, "A") || equalsLetter(fromSql, column, "a "));
   }
 
-  /** A compound scalar subquery has the affinity of one branch, and the values of all. */
+  /**
+   * A compound scalar subquery has the affinity of one branch, and the values of all. So has a
+   * column that {@code FULL JOIN ... USING} merges.
+   */
   private boolean mayMixAffinities(String fromSql, String column) throws SQLException {
     String plan = String.join(" ", explainLookup(fromSql, column, BINARY));
-    return plan.contains("SCALAR SUBQUERY")
-        && (plan.contains("COMPOUND QUERY") || plan.contains("MERGE ("));
+    return plan.contains("RIGHT-JOIN")
+        || (plan.contains("SCALAR SUBQUERY")
+            && (plan.contains("COMPOUND QUERY") || plan.contains("MERGE (")));
   }
 
   private List<String> explainLookup(String fromSql, String column, String collation)
