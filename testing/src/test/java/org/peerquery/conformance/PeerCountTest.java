@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.model.UnreachedReason;
@@ -84,6 +85,13 @@ final class PeerCountTest {
                 "SELECT year, MIN(title), MAX(year + 1), COUNT(DISTINCT SUBSTR(title, 1, 3)) FROM letter GROUP BY 1"))
         .isEqualTo(
             "[[1791, Letter 1, 1792, 1], [1792, Letter 101, 1793, 1], [null, Letter 1, null, 1]]");
+  }
+
+  @Test
+  @ExpectedToFail("peers round the arguments of aggregates to 16 digits")
+  void countsQuotientsThatDifferOnlyAfterSixteenDigits() {
+    assertThat(listRows("SELECT COUNT(DISTINCT (year + 900000000000000000) / 7.0) FROM letter"))
+        .isEqualTo("[[2]]");
   }
 
   @Test
