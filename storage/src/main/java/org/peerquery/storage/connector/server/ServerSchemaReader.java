@@ -222,6 +222,10 @@ final class ServerSchemaReader implements SchemaReader {
   public StoredTable describeView(String name, String sql) throws SQLException {
     StoredTable view =
         describeRelation(name, StoredTable.wrapView(sql), /* isView= */ true, List.of());
+    String fromSql = new MySqlNullIfRewriter(connection, dialect, view).rewriteView();
+    if (!fromSql.equals(view.fromSql())) {
+      view = describeRelation(name, fromSql, /* isView= */ true, List.of());
+    }
     List<ViewSource> sources = ViewSource.readSources(connection, dialect, view.fromSql());
     sourcesByFromSql.put(view.fromSql(), sources);
     rowSourcesByFromSql.put(view.fromSql(), RowValueSources.mergeSources(sources));

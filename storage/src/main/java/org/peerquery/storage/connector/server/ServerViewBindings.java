@@ -512,10 +512,7 @@ final class ServerViewBindings {
     try {
       result = probe.runStatement();
     } catch (SQLException e) {
-      if (dialect.isCausedByWriter(e)
-          || dialect.isLockConflict(e)
-          || connection.isClosed()
-          || TRANSIENT_STATE.matcher(Objects.requireNonNullElse(e.getSQLState(), "")).matches()) {
+      if (isTransientFailure(connection, dialect, e)) {
         throw e;
       }
       if (savepoint != null) {
@@ -526,6 +523,14 @@ final class ServerViewBindings {
       connection.releaseSavepoint(savepoint);
     }
     return result;
+  }
+
+  static boolean isTransientFailure(Connection connection, Dialect dialect, SQLException failure)
+      throws SQLException {
+    return dialect.isCausedByWriter(failure)
+        || dialect.isLockConflict(failure)
+        || connection.isClosed()
+        || TRANSIENT_STATE.matcher(Objects.requireNonNullElse(failure.getSQLState(), "")).matches();
   }
 
   private boolean containsPattern(Pattern pattern) {
