@@ -3,10 +3,10 @@ package org.peerquery.keys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout.Kind;
@@ -17,6 +17,7 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Select;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueType;
@@ -25,6 +26,8 @@ import org.peerquery.model.ValueType;
 final class BodyCompiler {
   private static final Set<ValueFunction> SPELLING_FUNCTIONS =
       Set.of(OneWay.TRIM, OneWay.UPPER, OneWay.LOWER, OneWay.REPLACE);
+
+  private record ColumnPair(ColumnRef left, ColumnRef right) {}
 
   private final Select select;
   private final KeyedLayout layout;
@@ -71,7 +74,8 @@ final class BodyCompiler {
       } else {
         Condition on =
             readsUnion && index >= select.from().size()
-                ? Conditions.mapComparisons(from.on(), this::compileKeyJoin)
+                ? Conditions.mapComparisons(
+                    from.on(), each -> compileKeyJoin(each, Conditions.listConjuncts(from.on())))
                 : compileCondition(from.on());
         compiled.set(index, new Select.From(from.tableIndex(), from.optional(), on));
       }
@@ -142,6 +146,12 @@ final class BodyCompiler {
             : List.of(origin));
   }
 
+  /** Returns whether {@code values} read a {@code peer_scoped} key in rows of several origins. */
+  boolean readsScopedKey(List<Expression> values) {
+    return Expressions.listColumns(values).stream()
+        .anyMatch(column -> originColumns.contains(getColumnId(column)));
+  }
+
   /** Returns the origin of a column that {@code values} read, if possible of a scoped one. */
   private @Nullable ColumnRef findOrigin(List<Expression> values) {
     return Expressions.listColumns(values).stream()
@@ -163,8 +173,7 @@ final class BodyCompiler {
    */
   private Condition restrictToOneOrigin(Condition condition, Condition comparison) {
     if (!(comparison instanceof Condition.Equal(Expression left, Expression right))
-        || Expressions.listColumns(List.of(left, right)).stream()
-            .noneMatch(column -> originColumns.contains(getColumnId(column)))) {
+        || !readsScopedKey(List.of(left, right))) {
       return condition;
     }
     ColumnRef leftOrigin = findOrigin(List.of(left));
@@ -181,12 +190,16 @@ final class BodyCompiler {
   }
 
   private Condition compileCondition(Condition condition) {
+    return compileCondition(condition, Conditions.listConjuncts(condition));
+  }
+
+  private Condition compileCondition(Condition condition, List<Condition> conjuncts) {
     return Conditions.mapComparisons(
         condition,
         comparison ->
             switch (comparison) {
               case Condition.Equal(ColumnRef left, ColumnRef right) -> compileJoin(left, right);
-              case Condition.Equal equality -> compileComputedJoin(equality);
+              case Condition.Equal equality -> compileComputedJoin(equality, conjuncts);
               case Condition.Compare _, Condition.In _, Condition.Like _, Condition.Overlaps _ ->
                   Conditions.mapOperands(comparison, this::readComparedValue);
               default -> comparison;
@@ -225,29 +238,70 @@ final class BodyCompiler {
    * A join that holds only for equal values of two linked columns also compares their hidden keys.
    * A join that normalizes their spelling compares those wherever the two values are equal.
    */
-  private Condition compileComputedJoin(Condition.Equal equality) {
-    if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::isIdentity)
-            instanceof Condition.Equal(ColumnRef left, ColumnRef right)
-        && links.linksColumns(getColumnId(left), getColumnId(right))) {
-      Condition sameKey = equateKeys(left, right);
+  private Condition compileComputedJoin(Condition.Equal equality, List<Condition> conjuncts) {
+    List<ColumnPair> pairs =
+        listLinkedPairs(ComparedColumns.listEqualities(equality, conjuncts, true));
+    Condition byValue = restrictToOnePath(equality);
+    if (pairs.isEmpty()) {
+      return restrictToOneOrigin(byValue, equality);
+    }
+    List<Condition> keyEqualities =
+        pairs.stream().map(pair -> equateKeys(pair.left, pair.right)).toList();
+    Condition sameKeys =
+        pairs.size() == 1 ? keyEqualities.getFirst() : new Condition.And(keyEqualities);
+    if (pairs.equals(listLinkedPairs(ComparedColumns.listEqualities(equality, conjuncts, false)))) {
       // Only a bare equality of local columns keeps both entries on one path.
       return new Condition.And(
           List.of(
-              sameKey instanceof Condition.Or ? restrictToOnePath(equality) : equality, sameKey));
+              keyEqualities.stream().anyMatch(Condition.Or.class::isInstance) ? byValue : equality,
+              sameKeys));
     }
-    Condition byValue = restrictToOnePath(equality);
-    if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::normalizesSpelling)
-            instanceof Condition.Equal(ColumnRef left, ColumnRef right)
-        && left.fromIndex() != right.fromIndex()
-        && links.linksColumns(getColumnId(left), getColumnId(right))) {
-      Condition inequality = createTextInequality(readText(left), readText(right));
-      return new Condition.And(
-          List.of(
-              byValue,
-              new Condition.Or(
-                  List.of(equateKeys(left, right), restrictToOneOrigin(inequality, equality)))));
+    if (pairs.stream().anyMatch(pair -> pair.left.fromIndex() == pair.right.fromIndex())) {
+      return restrictToOneOrigin(byValue, equality);
     }
-    return restrictToOneOrigin(byValue, equality);
+    return new Condition.And(
+        List.of(
+            byValue,
+            new Condition.Or(
+                List.of(sameKeys, restrictToOneOrigin(createTextInequality(pairs), equality)))));
+  }
+
+  /**
+   * Lists the {@code equalities} of two linked columns. Several equalities count only if they
+   * compare a whole key, since a join on a part of it is meant to pair different records.
+   */
+  private List<ColumnPair> listLinkedPairs(List<Condition.Equal> equalities) {
+    List<ColumnPair> pairs = new ArrayList<>();
+    for (Condition.Equal equality : equalities) {
+      if (equality instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+          && links.linksColumns(getColumnId(left), getColumnId(right))) {
+        pairs.add(new ColumnPair(left, right));
+      }
+    }
+    return equalities.size() == 1 || formsPrimaryKey(pairs.stream().map(ColumnPair::left).toList())
+        ? pairs
+        : List.of();
+  }
+
+  /** Returns whether {@code columns} have the links of the linked columns of one primary key. */
+  boolean formsPrimaryKey(List<ColumnRef> columns) {
+    if (columns.isEmpty()) {
+      return false;
+    }
+    Set<@Nullable ColumnId> columnLinks = new HashSet<>();
+    columns.forEach(column -> columnLinks.add(findLink(column)));
+    List<Table> tables = layout.getPublishedLayout().tables();
+    for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+      Set<@Nullable ColumnId> keyLinks = new HashSet<>();
+      for (int columnIndex : tables.get(tableIndex).primaryKey()) {
+        keyLinks.add(links.findRepresentative(new ColumnId(tableIndex, columnIndex)));
+      }
+      keyLinks.remove(null);
+      if (keyLinks.equals(columnLinks)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -255,8 +309,8 @@ final class BodyCompiler {
    * function to a {@code peer_scoped} key and to an unlinked text column, then rows with equal
    * values meet only as in {@link #compileJoin}, since the last mapping may have linked the two.
    */
-  private Condition compileKeyJoin(Condition comparison) {
-    Condition compiled = compileCondition(comparison);
+  private Condition compileKeyJoin(Condition comparison, List<Condition> conjuncts) {
+    Condition compiled = compileCondition(comparison, conjuncts);
     if (!(comparison instanceof Condition.Equal(Expression.Call keyCall, Expression.Call call))) {
       return compiled;
     }
@@ -283,7 +337,7 @@ final class BodyCompiler {
             List.of(
                 equateHiddenColumns(Kind.KEY, key, column),
                 new Condition.Equal(keyValue, columnValue),
-                createTextInequality(key, column)));
+                createTextInequality(List.of(new ColumnPair(key, column)))));
     return new Condition.And(List.of(compiled, sameRowOrOtherValue));
   }
 
@@ -313,17 +367,23 @@ final class BodyCompiler {
   }
 
   /**
-   * Returns {@code left <> right} in functions that peers of all releases evaluate. Removing each
-   * text from the other leaves nothing only if each is a repetition of the other, and so equal.
+   * Returns {@code left <> right} for any of {@code pairs}, in functions that peers of all releases
+   * evaluate. Removing each text from the other leaves nothing only if each is a repetition of the
+   * other, and so equal.
    */
-  private static Condition createTextInequality(Expression left, Expression right) {
+  private Condition createTextInequality(List<ColumnPair> pairs) {
     Expression empty = new Expression.Literal("");
     Expression remainders =
-        new Expression.Call(
-            OneWay.CONCAT,
-            List.of(
-                new Expression.Call(OneWay.REPLACE, List.of(left, right, empty)),
-                new Expression.Call(OneWay.REPLACE, List.of(right, left, empty))));
+        pairs.stream()
+            .flatMap(
+                pair ->
+                    Stream.of(pair, new ColumnPair(/* left= */ pair.right, /* right= */ pair.left)))
+            .<Expression>map(
+                pair ->
+                    new Expression.Call(
+                        OneWay.REPLACE, List.of(readText(pair.left), readText(pair.right), empty)))
+            .reduce((first, second) -> new Expression.Call(OneWay.CONCAT, List.of(first, second)))
+            .orElseThrow();
     return new Condition.Compare(remainders, Condition.ComparisonOperator.NOT_EQUAL, "");
   }
 
@@ -348,33 +408,8 @@ final class BodyCompiler {
     return new Condition.And(conditions);
   }
 
-  /**
-   * Returns an equality of inner expressions that follows from {@code left = right} wherever the
-   * calls that satisfy {@code isSkipped} return their first argument.
-   */
-  private static Condition.Equal removeInjectiveCalls(
-      Expression left, Expression right, Predicate<Expression.Call> isSkipped) {
-    Expression leftValue = removeOuterCalls(left, isSkipped);
-    Expression rightValue = removeOuterCalls(right, isSkipped);
-    return leftValue instanceof Expression.Call leftCall
-            && rightValue instanceof Expression.Call rightCall
-            && leftCall.function().equals(rightCall.function())
-            && leftCall.arguments().size() == 1
-            && leftCall.function() instanceof ValueFunction.FormatText
-        ? removeInjectiveCalls(
-            leftCall.arguments().getFirst(), rightCall.arguments().getFirst(), isSkipped)
-        : new Condition.Equal(leftValue, rightValue);
-  }
-
-  private static Expression removeOuterCalls(
-      Expression expression, Predicate<Expression.Call> isSkipped) {
-    return expression instanceof Expression.Call call && isSkipped.test(call)
-        ? removeOuterCalls(call.arguments().getFirst(), isSkipped)
-        : expression;
-  }
-
   /** Returns whether {@code call} returns a value with the text of its argument, or NULL. */
-  private static boolean isIdentity(Expression.Call call) {
+  static boolean isIdentity(Expression.Call call) {
     return call.function() instanceof ValueFunction.NullIf
         || call.function() instanceof ValueFunction.Cast
         || call.function().equals(new ValueFunction.FormatText(List.of("", "")));

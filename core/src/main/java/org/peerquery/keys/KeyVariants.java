@@ -47,6 +47,12 @@ final class KeyVariants {
    */
   private final List<KeyUse> linkedUses;
 
+  /**
+   * Whether each use reads a {@code peer_scoped} key, but only by a function that passes no hidden
+   * key on. The key then holds within one origin, like a join on that function.
+   */
+  private final boolean includesOrigin;
+
   KeyVariants(
       MappingKey key,
       Layout targetLayout,
@@ -65,6 +71,12 @@ final class KeyVariants {
                 || key.getClause() != KeyClause.VALUE
             ? List.of()
             : listLinkedUses();
+    includesOrigin =
+        key.getUses().stream()
+            .allMatch(
+                use ->
+                    bodies.apply(use).readsScopedKey(use.getArguments())
+                        && listLinks(use).isEmpty());
   }
 
   private List<KeyUse> listLinkedUses() {
@@ -186,6 +198,9 @@ final class KeyVariants {
       addEqualities(
           linked, linked.getArguments().get(index), use.getArguments().get(index), equalities);
     }
+    if (normalizesLink(use) || normalizesLink(linked)) {
+      addPartEqualities(use, linked, equalities);
+    }
     for (int fromIndex :
         Expressions.listFromIndexes(equalities.stream().map(Condition.Equal::left).toList())) {
       bodies
@@ -205,6 +220,31 @@ final class KeyVariants {
                     Objects.requireNonNull(addedIndexes.get(column.fromIndex())),
                     column.columnIndex()))
         .toList();
+  }
+
+  /**
+   * Adds an equality for each other part of a text that {@code linked} splits, so that the join
+   * compares the whole text.
+   */
+  private void addPartEqualities(KeyUse use, KeyUse linked, List<Condition.Equal> equalities) {
+    List<Expression> otherParts =
+        linked.getArguments().stream()
+            .filter(argument -> !listLinkedColumns(linked, argument).isEmpty())
+            .flatMap(Expressions::streamNodes)
+            .flatMap(node -> ComparedColumns.listOtherParts(node).stream())
+            .toList();
+    Map<Object, Expression> values = KeyParts.collectParts(use, targetLayout);
+    KeyParts.collectParts(linked, targetLayout)
+        .forEach(
+            (id, part) -> {
+              Expression value = values.get(id);
+              if (value != null
+                  && Expressions.listFromIndexes(List.of(part)).size() == 1
+                  && Expressions.streamNodes(part).anyMatch(otherParts::contains)
+                  && !equalities.contains(new Condition.Equal(part, value))) {
+                equalities.add(new Condition.Equal(part, value));
+              }
+            });
   }
 
   /**
@@ -266,7 +306,12 @@ final class KeyVariants {
 
   private List<Expression> listArguments(KeyUse use) {
     if (key.getClause() == KeyClause.LOOKUP || key.getClause() == KeyClause.VALUE) {
-      return appendHiddenKeys(use, inheritsKeys ? listLinkedColumns(use) : List.of());
+      List<Expression> arguments =
+          appendHiddenKeys(use, inheritsKeys ? listLinkedColumns(use) : List.of());
+      if (includesOrigin) {
+        arguments.addAll(bodies.apply(use).createOriginKey(use.getArguments()).arguments());
+      }
+      return arguments;
     }
     List<Expression> arguments = new ArrayList<>(use.getArguments());
     // The row determines an argument that all uses share. Under clause 2 a visible key keeps it, to
@@ -305,8 +350,9 @@ final class KeyVariants {
 
   private List<ColumnRef> listLinkedColumns(KeyUse use, Expression argument) {
     if (!isReversible(argument)) {
-      ColumnRef normalized = normalizesLinks ? findNormalizedLink(use, argument) : null;
-      return normalized == null ? List.of() : List.of(normalized);
+      return normalizesLinks || !changesSpelling(argument)
+          ? listSpelledLinks(use, argument)
+          : List.of();
     }
     // A repeated column counts each time, to match a use that fills those placeholders from two
     // rows.
@@ -328,23 +374,38 @@ final class KeyVariants {
 
   private boolean normalizesLink(KeyUse use) {
     return use.getArguments().stream()
-        .anyMatch(argument -> findNormalizedLink(use, argument) != null);
+        .anyMatch(
+            argument -> changesSpelling(argument) && !listSpelledLinks(use, argument).isEmpty());
   }
 
-  /** Returns the linked column of which {@code argument} is an irreversible spelling, or null. */
-  private @Nullable ColumnRef findNormalizedLink(KeyUse use, Expression argument) {
-    Expression value = argument;
-    while (value instanceof Expression.Call call
-        && (BodyCompiler.normalizesSpelling(call)
-            || call.function() instanceof ValueFunction.FormatText)) {
-      value = call.arguments().getFirst();
-    }
-    return value instanceof ColumnRef column
-            && !isReversible(argument)
-            && Expressions.listReferences(List.of(argument)).size() == 1
-            && bodies.apply(use).findLink(column) != null
-        ? column
-        : null;
+  /**
+   * Lists the linked columns of which {@code argument} is a spelling: one column, or those of one
+   * row that form a primary key.
+   */
+  private List<ColumnRef> listSpelledLinks(KeyUse use, Expression argument) {
+    BodyCompiler body = bodies.apply(use);
+    List<ColumnRef> columns =
+        KeyParts.listSpelledColumns(
+            argument, List.copyOf(KeyParts.collectParts(use, targetLayout).values()));
+    List<ColumnRef> linkedColumns =
+        columns.stream().filter(column -> body.findLink(column) != null).toList();
+    return Expressions.listFromIndexes(List.of(argument)).size() == 1
+            && (columns.size() == 1 || body.formsPrimaryKey(linkedColumns))
+        ? linkedColumns
+        : List.of();
+  }
+
+  /**
+   * Returns whether {@code expression} can unite two spellings of a key. {@code ||} does not: where
+   * it gives one text for two composite keys, those are the keys of two records.
+   */
+  private static boolean changesSpelling(Expression expression) {
+    return Expressions.streamNodes(expression)
+        .anyMatch(
+            node ->
+                node instanceof Expression.Call call
+                    && BodyCompiler.normalizesSpelling(call)
+                    && !BodyCompiler.isIdentity(call));
   }
 
   static boolean isReversible(Expression expression) {

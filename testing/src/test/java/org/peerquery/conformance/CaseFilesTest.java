@@ -90,6 +90,20 @@ final class CaseFilesTest {
         CaseFile.readCase(Path.of("testing/cases/open/key_origins_beside_code_table_rule.json")));
   }
 
+  @Test
+  @ExpectedToFail("each part keeps the hidden key of the whole text, which differs by spelling")
+  void keyTrimmedAfterASplitUnitesSpellings() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_trimmed_after_split.json")));
+  }
+
+  @Test
+  @ExpectedToFail("a one-way function of two joined rows passes no hidden key on")
+  void keyConcatenatedFromJoinedRowsCrossesNoRows() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_concatenated_from_joined_rows.json")));
+  }
+
   private void assertCompleteRows(CaseFile caseFile) {
     try (LocalNetwork network =
         new LocalNetwork(caseFile.writeNetwork(scratchDirectory.resolve(caseFile.name())))) {
