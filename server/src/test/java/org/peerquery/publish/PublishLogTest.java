@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
@@ -102,6 +103,15 @@ final class PublishLogTest {
     PublishLog reopened = new PublishLog(file, 1, NO_VIEWS);
     assertThat(reopened.knowsManifest(leave)).isTrue();
     assertThat(reopened.knowsManifest(createLeave(createManifest(12, 3)))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("the manifests carry no count of recoveries, so the data version stands in")
+  void growthOfTheDataVersionIsNoRecovery() throws IOException {
+    PublishLog log = new PublishLog(directory.resolve("publish.state"), 1, NO_VIEWS);
+    log.recordActiveVersion(null, Manifests.RECOVERY_GAP - 1);
+    log.markUsed();
+    assertThat(log.hasRunBeforeRecovery(Manifests.RECOVERY_GAP + 1)).isFalse();
   }
 
   private static Manifest createLeave(Manifest last) {

@@ -113,9 +113,12 @@ public final class InitialLog {
         Math.max(
             seen.version() - state.getVersion(),
             seen.dataVersion() - state.getManifests().dataVersion());
-    int gap =
-        Math.toIntExact(
-            RESTART_GAP * (1 + Math.max(0, Math.round((double) lostCount / RESTART_GAP))));
+    // A member detects a recovery by a higher dataVersion / RESTART_GAP. Lost publishes that no
+    // running member reports can have reached the next multiple already.
+    boolean isNearMultiple = state.getManifests().dataVersion() % RESTART_GAP >= RESTART_GAP / 2;
+    long gapCount =
+        (isNearMultiple ? 2 : 1) + Math.max(0, Math.round((double) lostCount / RESTART_GAP));
+    int gap = Math.toIntExact(RESTART_GAP * gapCount);
     long version = state.getVersion() + gap;
     List<Revision> revisions = new ArrayList<>();
     for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
@@ -187,13 +190,7 @@ public final class InitialLog {
    * copy gets a numeric suffix.
    */
   public static void backUpLog(Path stateDirectory) throws IOException {
-    Path retiredFile = LogStore.resolveRetiredFile(stateDirectory);
-    for (int suffix = 1; Files.exists(retiredFile); suffix++) {
-      Path target = retiredFile.resolveSibling(retiredFile.getFileName() + "." + suffix);
-      if (!Files.exists(target)) {
-        Files.move(retiredFile, target);
-      }
-    }
+    Path retiredFile = LogStore.rotateRetiredFile(stateDirectory);
     DurableFiles.replaceFile(retiredFile, Files.readAllBytes(LogStore.resolveFile(stateDirectory)));
   }
 

@@ -98,12 +98,20 @@ final class LogStore implements RaftStore, AutoCloseable {
   static void retireFile(Path stateDirectory) throws IOException {
     Path file = resolveFile(stateDirectory);
     if (Files.exists(file)) {
-      Files.move(file, resolveRetiredFile(stateDirectory), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(file, rotateRetiredFile(stateDirectory), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
-  static Path resolveRetiredFile(Path stateDirectory) {
-    return resolveFile(stateDirectory).resolveSibling("raft.log.retired");
+  /** Returns the path {@code raft.log.retired}, after giving an existing file a numeric suffix. */
+  static Path rotateRetiredFile(Path stateDirectory) throws IOException {
+    Path retiredFile = resolveFile(stateDirectory).resolveSibling("raft.log.retired");
+    for (int suffix = 1; Files.exists(retiredFile); suffix++) {
+      Path target = retiredFile.resolveSibling(retiredFile.getFileName() + "." + suffix);
+      if (!Files.exists(target)) {
+        Files.move(retiredFile, target);
+      }
+    }
+    return retiredFile;
   }
 
   /** Returns null if the file is missing or its snapshot is damaged. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
@@ -96,6 +97,35 @@ class LogStoreTest {
   private byte[] createFileContent() throws IOException {
     createStore().close();
     return Files.readAllBytes(LogStore.resolveFile(directory));
+  }
+
+  @Test
+  void retiringALogKeepsTheEarlierOnes() throws IOException {
+    Path file = LogStore.resolveFile(directory);
+    createStore().close();
+    for (String content : List.of("first", "second", "third")) {
+      Files.writeString(file, content);
+      LogStore.retireFile(directory);
+    }
+    assertThat(file).doesNotExist();
+    assertThat(file.resolveSibling("raft.log.retired")).hasContent("third");
+    assertThat(file.resolveSibling("raft.log.retired.1")).hasContent("first");
+    assertThat(file.resolveSibling("raft.log.retired.2")).hasContent("second");
+  }
+
+  @Test
+  void recoveryPassesTheMultipleOfTheGapThatLostPublishesCanHaveReached() throws IOException {
+    long gap = Manifests.RECOVERY_GAP;
+    try (LogStore store = createStore()) {
+      LogImage image = store.getImage();
+      RegistryState state = image.computeState(1).suspendManifests(Manifests.EMPTY, gap - 3);
+      store.replaceImage(
+          LogImage.createFromSnapshot(
+              LogCodec.createSnapshot(1, 1, image.getLastMembers(), state)));
+    }
+    RegistryState recovered =
+        InitialLog.createForSoleVoter(directory, "bonn", new Versions(0, 0)).getState();
+    assertThat(recovered.getManifests().dataVersion()).isEqualTo(3 * gap - 3);
   }
 
   @Test
