@@ -1,8 +1,10 @@
 package org.peerquery.keys;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 
@@ -35,29 +37,52 @@ final class CompositeKeys {
     if (key.getClause() == KeyClause.VALUE || key.getUses().getFirst().isMakeKey()) {
       return false;
     }
-    ColumnId column = findKeyColumn(key, links, layout);
-    ColumnId rowColumn = column == null ? null : findRowColumn(column, layout);
+    List<KeyUse> uses = key.getUses().stream().filter(use -> !writesKeyAlone(use)).toList();
+    ColumnId column = findKeyColumn(uses, links, layout);
+    if (column == null) {
+      return false;
+    }
+    ColumnId rowColumn = findRowColumn(column, layout);
+    // A query compares the hidden keys of scoped columns alone.
+    Set<ColumnId> scopedColumns =
+        KeyLinks.collectDeclaredLinks(layout).retainPeerScoped(layout).getColumns();
     return rowColumn != null
         && !rowColumn.equals(column)
+        && (scopedColumns.contains(rowColumn) || !scopedColumns.contains(column))
         && keys.stream()
             .filter(other -> other.getClause() != KeyClause.VALUE)
             .filter(other -> !other.getUses().getFirst().isMakeKey())
-            .filter(other -> rowColumn.equals(findKeyColumn(other, links, layout)))
-            .anyMatch(other -> key.getUses().stream().allMatch(use -> readsSameRow(use, other)));
+            .filter(other -> rowColumn.equals(findKeyColumn(other.getUses(), links, layout)))
+            .anyMatch(other -> uses.stream().allMatch(use -> readsSameRow(use, other)));
   }
 
-  /** Returns the natural key that {@code key} fills or refers to, or null if there are several. */
-  private static @Nullable ColumnId findKeyColumn(MappingKey key, KeyLinks links, Layout layout) {
-    List<ColumnId> columns =
-        links.getColumns().stream()
-            .filter(id -> links.linksColumns(id, key.getFirstColumn()) && layout.isNaturalKey(id))
-            .toList();
+  /** Returns whether the rule of {@code use} writes only literals beside it, as for a fonds row. */
+  private static boolean writesKeyAlone(KeyUse use) {
+    return use.getSelect().outputs().stream()
+        .allMatch(output -> output.equals(use.getOutput()) || output instanceof Expression.Literal);
+  }
+
+  /**
+   * Returns the natural key that {@code uses} fill, or else the one that they refer to. Returns
+   * null if there are several.
+   */
+  private static @Nullable ColumnId findKeyColumn(
+      List<KeyUse> uses, KeyLinks links, Layout layout) {
+    List<ColumnId> filledColumns = uses.stream().map(KeyUse::getTargetColumn).distinct().toList();
+    List<ColumnId> columns = filledColumns.stream().filter(layout::isNaturalKey).toList();
+    if (columns.isEmpty() && !uses.isEmpty()) {
+      columns =
+          links.getColumns().stream()
+              .filter(
+                  id -> links.linksColumns(id, filledColumns.getFirst()) && layout.isNaturalKey(id))
+              .toList();
+    }
     return columns.size() == 1 ? columns.getFirst() : null;
   }
 
   /**
    * Returns the last column of the primary key that contains {@code column}, or null if none does.
-   * A column that references itself is skipped, since a row shares it with its parent.
+   * A foreign key is skipped, since rows share it with their parent or with each other.
    */
   private static @Nullable ColumnId findRowColumn(ColumnId column, Layout layout) {
     Table table = layout.tables().get(column.tableIndex());
@@ -67,7 +92,7 @@ final class CompositeKeys {
     }
     return table.primaryKey().reversed().stream()
         .map(index -> new ColumnId(column.tableIndex(), index))
-        .filter(id -> !id.equals(layout.findReference(id)))
+        .filter(id -> layout.findReference(id) == null)
         .findFirst()
         .orElse(null);
   }

@@ -1,5 +1,6 @@
 package org.peerquery.keys;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,8 +39,36 @@ final class Origins {
     return !uses.isEmpty()
         && uses.stream()
             .allMatch(use -> use.listSourceColumns().stream().anyMatch(scopedColumns::contains))
-        && mapping.rules().stream()
-            .allMatch(rule -> findRowEntry(rule.select(), sourceLayout) >= 0);
+        && mapping.rules().stream().allMatch(rule -> findRowEntry(rule.select(), sourceLayout) >= 0)
+        && !hasAmbiguousOrigin(mapping, uses, sourceLayout, scopedColumns);
+  }
+
+  /**
+   * Returns whether an output can combine columns of several origins, of which none is in {@code
+   * scopedColumns}. Any one of those origins could differ from that of the key that it refers to.
+   * Columns of one row count only if {@code keyUses} combine such a column with a scoped one.
+   */
+  private static boolean hasAmbiguousOrigin(
+      Mapping mapping, List<KeyUse> keyUses, Layout sourceLayout, Set<ColumnId> scopedColumns) {
+    boolean extendsKey =
+        keyUses.stream()
+            .anyMatch(use -> !scopedColumns.containsAll(listOriginColumns(use, sourceLayout)));
+    for (KeyUse use : KeyUse.listOutputs(mapping)) {
+      List<ColumnId> columns = listOriginColumns(use, sourceLayout);
+      if (!use.isMakeKey()
+          && columns.size() > 1
+          && Collections.disjoint(columns, scopedColumns)
+          && (extendsKey || use.findFromIndex() < 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<ColumnId> listOriginColumns(KeyUse use, Layout sourceLayout) {
+    return use.listSourceColumns().stream()
+        .filter(id -> KeyLinks.isLinkable(sourceLayout, id))
+        .toList();
   }
 
   /** Returns the {@code FROM} entry whose origin the rows of {@code select} have, or -1. */

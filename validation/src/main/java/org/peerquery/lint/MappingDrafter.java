@@ -168,8 +168,7 @@ public final class MappingDrafter {
     // number, or reference another key.
     if (!referencedKey.isEmpty()
         && sourceKey != null
-        && !NameMatcher.locateColumn(source, sourceParent, sourceKey)
-            .equals(source.findReference(NameMatcher.locateColumn(source, from, match)))) {
+        && !referencesKey(from, match, sourceParent, sourceKey)) {
       return true;
     }
     Set<Column> copiedKey = new HashSet<>();
@@ -192,6 +191,19 @@ public final class MappingDrafter {
     return referencedKey.isEmpty()
         ? primaryKey.containsAll(copiedKey)
         : !copiedKey.containsAll(referencedKey);
+  }
+
+  /**
+   * Returns whether {@code column} references {@code key} in the source. A part of a composite key
+   * also counts if both reference one column, since a layout keeps one reference for each column.
+   */
+  private boolean referencesKey(Table child, Column column, Table parent, Column key) {
+    ColumnId keyId = NameMatcher.locateColumn(source, parent, key);
+    ColumnId referenced = source.findReference(NameMatcher.locateColumn(source, child, column));
+    return referenced != null
+        && (referenced.equals(keyId)
+            || (referenced.equals(source.findReference(keyId))
+                && NameMatcher.isCompositeKeyPart(source, parent, key)));
   }
 
   /** Lists the columns of {@code parent} that the foreign keys of {@code child} reference. */

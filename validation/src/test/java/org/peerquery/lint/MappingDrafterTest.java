@@ -119,6 +119,22 @@ class MappingDrafterTest {
     assertThat(draftItemRule(renamed, renamed)).contains("s.shelfmark");
   }
 
+  @Test
+  void fillsACompositeForeignKeyWhosePartReferencesTheTableAboveTheParent() {
+    Layout target = createKeyedLayout(List.of("fonds", "code"));
+    Table fonds = createKeyedLayout(List.of("code")).tables().getFirst();
+    Column fondsColumn = createTextColumn("fonds", "fonds");
+    List<Column> folderColumns = List.of(fondsColumn, createTextColumn("code", null));
+    List<Column> itemColumns = List.of(fondsColumn, createTextColumn("code", "folder"));
+    Layout source =
+        new Layout(
+            List.of(
+                new Table("fonds", fonds.columns(), fonds.primaryKey(), List.of(), null, null),
+                new Table("folder", folderColumns, List.of(0, 1), List.of(), null, null),
+                new Table("item", itemColumns, List.of(), List.of(), null, null)));
+    assertThat(draftItemRule(source, target)).contains("s.fonds", "s.code");
+  }
+
   private static Column createTextColumn(String name, String referencedTable) {
     String referencedColumn = referencedTable == null ? null : "code";
     return new Column(
