@@ -154,6 +154,11 @@ final class BodyCompiler {
 
   /** Returns the origin of a column that {@code values} read, if possible of a scoped one. */
   private @Nullable ColumnRef findOrigin(List<Expression> values) {
+    return listOrigins(values).stream().findFirst().orElse(null);
+  }
+
+  /** Lists the origin of a scoped column that {@code values} read, or else those of all columns. */
+  private List<ColumnRef> listOrigins(List<Expression> values) {
     return Expressions.listColumns(values).stream()
         .sorted(Comparator.comparing(column -> !originColumns.contains(getColumnId(column))))
         .map(
@@ -163,26 +168,34 @@ final class BodyCompiler {
                     layout.findHiddenColumn(
                         Kind.ORIGIN, getColumnId(column).tableIndex(), column.columnIndex())))
         .filter(origin -> origin.columnIndex() >= 0)
-        .findFirst()
-        .orElse(null);
+        .limit(readsScopedKey(values) ? 1 : Long.MAX_VALUE)
+        .toList();
   }
 
   /**
    * Returns {@code condition}, for equal origins only if {@code comparison} joins a {@code
-   * peer_scoped} key to another row.
+   * peer_scoped} key to another row. If the other side reads several origins, one of them suffices.
    */
   private Condition restrictToOneOrigin(Condition condition, Condition comparison) {
     if (!(comparison instanceof Condition.Equal(Expression left, Expression right))
         || !readsScopedKey(List.of(left, right))) {
       return condition;
     }
-    ColumnRef leftOrigin = findOrigin(List.of(left));
-    ColumnRef rightOrigin = findOrigin(List.of(right));
-    return leftOrigin == null
-            || rightOrigin == null
-            || leftOrigin.fromIndex() == rightOrigin.fromIndex()
+    List<Condition> equalities = new ArrayList<>();
+    for (ColumnRef leftOrigin : listOrigins(List.of(left))) {
+      for (ColumnRef rightOrigin : listOrigins(List.of(right))) {
+        if (leftOrigin.fromIndex() == rightOrigin.fromIndex()) {
+          return condition;
+        }
+        equalities.add(new Condition.Equal(leftOrigin, rightOrigin));
+      }
+    }
+    return equalities.isEmpty()
         ? condition
-        : new Condition.And(List.of(condition, new Condition.Equal(leftOrigin, rightOrigin)));
+        : new Condition.And(
+            List.of(
+                condition,
+                equalities.size() == 1 ? equalities.getFirst() : new Condition.Or(equalities)));
   }
 
   private ColumnId getColumnId(ColumnRef column) {

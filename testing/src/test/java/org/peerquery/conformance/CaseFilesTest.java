@@ -104,6 +104,13 @@ final class CaseFilesTest {
         CaseFile.readCase(Path.of("testing/cases/open/key_concatenated_from_joined_rows.json")));
   }
 
+  @Test
+  @ExpectedToFail("a query compares only the fonds by its hidden key, so that stands for the row")
+  void lettersShareTheOnlyScopedColumnOfACompositeKey() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_composite_only_fonds_scoped.json")));
+  }
+
   private void assertCompleteRows(CaseFile caseFile) {
     try (LocalNetwork network =
         new LocalNetwork(caseFile.writeNetwork(scratchDirectory.resolve(caseFile.name())))) {
