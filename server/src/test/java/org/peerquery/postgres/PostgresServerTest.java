@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -644,6 +645,10 @@ class PostgresServerTest {
           (SELECT typisdefined::int::text FROM pg_type WHERE oid = 25); 1
           c FROM (SELECT b AS c FROM (SELECT 1 < 2 b FROM pg_roles) s) t; t
           typisdefined::text FROM (SELECT 1 AS typisdefined FROM pg_roles) t; 1
+          DISTINCT a FROM (SELECT is_nullable || '!' AS a, is_nullable = 'YES' AS is_nullable FROM information_schema.columns WHERE is_nullable = 'YES') t; YES!
+          to_regtype('int4')::text || to_regclass('letter')::text; integerletter
+          ('letter'::regclass)::text || CAST('letter' AS regclass)::text; letterletter
+          typisdefined OPERATOR(pg_catalog.=) 't' FROM pg_type WHERE oid = 25; t
           """)
   void expressionWithoutATableHasItsPostgresValue(String expression, @Nullable String expected)
       throws SQLException {
@@ -677,6 +682,12 @@ class PostgresServerTest {
   void qualifiedOperatorThatWouldBeReorderedIsRefused(String expression) {
     assertThatThrownBy(() -> readCell("SELECT " + expression))
         .hasMessageContaining("needs parentheses");
+  }
+
+  @Test
+  @ExpectedToFail("SQLite converts a text literal only if it is compared with a column")
+  void computedIntegerEqualsItsQuotedSpelling() throws SQLException {
+    assertThat(readCell("SELECT typlen + 1 = '5' FROM pg_type WHERE oid = 23")).isEqualTo("t");
   }
 
   @Test

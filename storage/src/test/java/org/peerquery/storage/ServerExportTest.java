@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
@@ -132,6 +134,29 @@ class ServerExportTest extends ServerEngineFixture {
           writeDuringExport(
               "mixed_engines", "INSERT INTO a VALUES (-1); INSERT INTO b VALUES (-1)", 1);
       assertThat(store.exportSnapshot(catalog, null, writer).getRowCount()).isEqualTo(3002);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one_table, letter", "two_tables, 'letter, other'"})
+  void tableWithoutTransactionsIsExportedWithADecomposedKey(String database, String tableNames)
+      throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            database,
+            """
+            CREATE TABLE letter (fonds INTEGER, code VARCHAR(9) COLLATE utf8mb4_bin, PRIMARY KEY (fonds, code)) ENGINE = MyISAM;
+            CREATE TABLE other (n INTEGER); INSERT INTO letter VALUES (1, 'a\u0308'), (1, 'b')""",
+            "tables: [" + tableNames + "]");
+    try (SnapshotStore store = openStore()) {
+      Snapshot first = store.exportSnapshot(catalog, null, (_, _, _) -> {});
+      assertThat(first.getRowCount()).isEqualTo(2);
+      assertThat(first.getLayout().tables().getFirst().primaryKey()).hasSize(2);
+      server.executeSql(database, "INSERT INTO letter VALUES (1, '\u00e4')");
+      Snapshot second = store.exportSnapshot(catalog, first, (_, _, _) -> {});
+      assertThat(second.getRowCount()).isEqualTo(3);
+      assertThat(second.getLayout().tables().getFirst().primaryKey()).isEmpty();
     }
   }
 

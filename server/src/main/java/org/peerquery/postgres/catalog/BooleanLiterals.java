@@ -9,7 +9,7 @@ import org.peerquery.postgres.syntax.TokenList;
  * SQLite would compare their text with 0 or 1.
  */
 record BooleanLiterals(TokenList tokens, BooleanColumns booleans) {
-  private static final Set<String> COMPARISONS = CatalogTranslator.splitWords("= <> != < > <= >=");
+  static final Set<String> COMPARISONS = CatalogTranslator.splitWords("= <> != < > <= >=");
   private static final Set<String> GROUP_STARTS = Set.of("(", "[", "case");
   private static final Set<String> GROUP_ENDS = Set.of(")", "]", "end");
 

@@ -95,8 +95,10 @@ final class CatalogDatabase {
         ResultSet results =
             statement.executeQuery(
                 """
-                SELECT c.name, min(lower(c.type) = 'bool') FROM sqlite_schema t, pragma_table_info(t.name) c
-                WHERE substr(t.name, 1, 3) = 'pg_' AND t.name <> 'pg_boolean' GROUP BY c.name
+                SELECT c.name, min(lower(c.type) = 'bool') FROM pragma_table_list t, pragma_table_info(t.name, t.schema) c
+                WHERE (substr(t.name, 1, 3) = 'pg_' AND t.name <> 'pg_boolean')
+                  OR (t.schema = 'information_schema' AND t.name <> 'sqlite_schema')
+                GROUP BY c.name
                 """)) {
       while (results.next()) {
         isBooleanByColumn.put(results.getString(1), results.getBoolean(2));

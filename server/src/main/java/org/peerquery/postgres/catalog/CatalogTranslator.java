@@ -72,8 +72,8 @@ final class CatalogTranslator {
 
   /**
    * Removes each {@code pg_catalog.}, which is on every search path, and the {@code OPERATOR()}
-   * around {@code ||} and arithmetic operators. Throws if that would change the order of
-   * evaluation.
+   * around {@code ||}, comparisons and arithmetic operators. Throws if that would change the order
+   * of evaluation.
    */
   static TokenList removeQualifiers(TokenList tokens) {
     TokenList unqualified =
@@ -92,7 +92,7 @@ final class CatalogTranslator {
       return false;
     }
     if (!OperandWriter.ARITHMETIC_OPERATORS.contains(symbol)) {
-      return symbol.equals("||");
+      return symbol.equals("||") || BooleanLiterals.COMPARISONS.contains(symbol);
     }
     String nextKeyword = tokens.getKeyword(tokens.skipOperand(index + 4));
     boolean isAdditive = symbol.equals("+") || symbol.equals("-");

@@ -28,7 +28,8 @@ record TextConversions(TokenList tokens, BooleanColumns booleans) {
     if (tokens.hasKeywords(startIndex, "::")) {
       return tokens.getKeyword(startIndex + 1);
     }
-    if (tokens.skipOperand(startIndex) != endIndex) {
+    // The operand continues after `endIndex` if the cast to text follows it.
+    if (tokens.skipOperand(startIndex) < endIndex) {
       return "";
     }
     if (tokens.hasKeywords(endIndex - 2, "::")) {

@@ -86,6 +86,13 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     return kind == Kind.ASCENDING_RANGE || kind == Kind.DESCENDING_RANGE;
   }
 
+  /** Returns the conjunction of two clauses that each consist of a {@code WHERE} alone. */
+  public static String intersectClauses(String firstSql, String secondSql) {
+    int startIndex = " WHERE ".length();
+    return " WHERE (%s) AND (%s)"
+        .formatted(firstSql.substring(startIndex), secondSql.substring(startIndex));
+  }
+
   /** Returns the clauses after {@code FROM}, with {@code keyCount} placeholders for keys. */
   public String formatClauses(PublishedTable table, int keyCount) {
     if (kind == Kind.SCAN) {

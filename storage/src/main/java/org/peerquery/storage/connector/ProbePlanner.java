@@ -41,6 +41,7 @@ public final class ProbePlanner {
   private final List<Probe> probes = new ArrayList<>(1);
 
   private @Nullable String sqlitePattern;
+  private boolean needsMixedSpellings = true;
 
   private ProbePlanner(PublishedColumn column, int columnIndex) {
     this.column = column;
@@ -48,6 +49,15 @@ public final class ProbePlanner {
   }
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    return planProbes(column, columnIndex, domain, /* needsMixedSpellings= */ true);
+  }
+
+  /**
+   * Without {@code needsMixedSpellings}, the probes may miss a text that is stored in neither NFC
+   * nor NFD. A text with many spellings then needs no search by prefix, which can be a scan.
+   */
+  public static List<Probe> planProbes(
+      PublishedColumn column, int columnIndex, Domain domain, boolean needsMixedSpellings) {
     List<Probe> periodProbes = PeriodProbes.planProbes(column, columnIndex, domain);
     if (periodProbes != null) {
       return periodProbes;
@@ -56,6 +66,7 @@ public final class ProbePlanner {
       return SnapshotProbes.planProbes(column, columnIndex, domain);
     }
     ProbePlanner planner = new ProbePlanner(column, columnIndex);
+    planner.needsMixedSpellings = needsMixedSpellings;
     if (column.probeMethod().supportsPatterns()) {
       planner.sqlitePattern = PatternProbes.formatSqlitePattern(domain);
     }
@@ -210,7 +221,8 @@ public final class ProbePlanner {
     if (isServerText() && findSubstitute(text) < text.length()) {
       return addPrefixes(Spellings.listPrefixes(text));
     }
-    Spellings spellings = Spellings.listSpellings(text);
+    Spellings spellings =
+        needsMixedSpellings ? Spellings.listSpellings(text) : Spellings.listNormalForms(text);
     if (!spellings.complete()) {
       return addPrefixes(spellings.texts());
     }

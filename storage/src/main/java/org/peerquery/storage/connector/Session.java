@@ -146,6 +146,20 @@ public interface Session extends AutoCloseable {
     return openCursor(table, columns, Probe.SCAN);
   }
 
+  /**
+   * Like {@link #openCursor}, but may omit the rows that {@code filter} would not return. Both
+   * probes must be of the kind {@code KEYS}.
+   */
+  default Cursor openFilteredCursor(PublishedTable table, BitSet columns, Probe probe, Probe filter)
+      throws SQLException {
+    return openCursor(table, columns, probe);
+  }
+
+  /** Returns whether the snapshot can validate only a scan of all columns of {@code table}. */
+  default boolean requiresFullScans(PublishedTable table) {
+    return false;
+  }
+
   /** Returns whether {@code failure} only means that a writer holds a lock. */
   boolean isLockConflict(SQLException failure);
 

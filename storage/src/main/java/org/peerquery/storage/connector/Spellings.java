@@ -1,7 +1,9 @@
 package org.peerquery.storage.connector;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import org.peerquery.model.TextNormalizer;
 import org.peerquery.model.Values;
 
 /**
@@ -21,6 +23,12 @@ record Spellings(List<String> texts, boolean complete) {
 
   static Spellings listSpellings(String text) {
     return expandSegments(text, false);
+  }
+
+  /** Returns only the NFC {@code text} and its NFD form. */
+  static Spellings listNormalForms(String text) {
+    String decomposed = TextNormalizer.normalizeText(text, Normalizer.Form.NFD);
+    return new Spellings(decomposed.equals(text) ? List.of(text) : List.of(text, decomposed), true);
   }
 
   /** Returns prefixes, one of which starts each text whose NFC form starts with {@code prefix}. */

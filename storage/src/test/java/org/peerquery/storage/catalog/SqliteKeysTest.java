@@ -10,6 +10,7 @@ import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +262,8 @@ class SqliteKeysTest {
     "'code, num', M\u00fcller, Mu\u0308ller",
     "'num, code', Mu\u0308ller, M\u00fcller",
     "'code, num', \u00e4\u00e4\u00e4\u00e4\u00e4\u00e4\u00fc, \u00e4\u00e4\u00e4\u00e4\u00e4\u00e4u\u0308",
+    "'code, num', \u00e4\u00e4\u00e4\u00e4\u00e4\u00e4, a\u0308a\u0308a\u0308a\u0308a\u0308a\u0308",
+    "'code, num', \u00e4\u00e4\u00e4\u00e4\u00e4a\u0308, a\u0308a\u0308a\u0308a\u0308a\u0308a\u0308",
     "'code, num', K, \u212a",
     "'code, num', a\u0323\u0308, a\u0308\u0323"
   })
@@ -272,6 +275,35 @@ class SqliteKeysTest {
     ForeignKeyJoins.assertKeyEndsBeforeASubquery(
         createCatalog(directory, sql, "tables: all"),
         () -> executeSql(directory, "INSERT INTO item VALUES ('%s', 1)".formatted(secondKey)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"path", "'fonds, path'"})
+  void decomposedKeyIsVerifiedWithoutItsNeighbors(String keySql) throws Exception {
+    String prefix = "u\u0308".repeat(8);
+    String sql =
+        """
+        CREATE TABLE scan (path TEXT, fonds INT, PRIMARY KEY (%s));
+        WITH RECURSIVE number (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM number WHERE n < 100)
+        INSERT INTO scan SELECT '%s' || n, 1 FROM number
+        """
+            .formatted(keySql, prefix);
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    int lookupRowCount =
+        Catalog.readDatabase(
+            catalog.getConfig(),
+            (session, digest) -> {
+              Schema schema = catalog.resolveSchema(session, digest);
+              session.prepareTables(schema.tables());
+              AtomicInteger rowCount = new AtomicInteger();
+              NormalFormMonitor monitor =
+                  catalog.createNormalFormMonitor(schema, session, rowCount::incrementAndGet);
+              monitor.addRow(
+                  schema.tables().getFirst(), column -> column == 0 ? prefix + 7 : (Object) 1L);
+              monitor.verifyKeys();
+              return rowCount.get();
+            });
+    assertThat(lookupRowCount).isEqualTo(1);
   }
 
   @Test

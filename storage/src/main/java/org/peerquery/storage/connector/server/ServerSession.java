@@ -3,6 +3,7 @@ package org.peerquery.storage.connector.server;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -424,6 +425,23 @@ public final class ServerSession implements Session {
       throws SQLException {
     return openStatement(
         table, columns, ProbeSql.formatProbe(dialect, table, Probe.SCAN).limitRows(0, maxRowCount));
+  }
+
+  @Override
+  public Cursor openFilteredCursor(PublishedTable table, BitSet columns, Probe probe, Probe filter)
+      throws SQLException {
+    List<@Nullable Object> parameters = new ArrayList<>(probe.parameters());
+    parameters.addAll(filter.parameters());
+    String clauses =
+        Probe.intersectClauses(
+            dialect.formatClauses(table, probe), dialect.formatClauses(table, filter));
+    // A ReadSet would take all parameters of a KEYS probe for keys of one column.
+    return openStatement(table, columns, new ProbeSql(Probe.SCAN, clauses, parameters));
+  }
+
+  @Override
+  public boolean requiresFullScans(PublishedTable table) {
+    return readSet != null && readSet.hasInitialChecksums() && !dialect.hasSnapshots(table);
   }
 
   private Cursor openStatement(PublishedTable table, BitSet columns, ProbeSql sql)

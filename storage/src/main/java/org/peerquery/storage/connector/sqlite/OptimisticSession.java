@@ -205,6 +205,12 @@ public final class OptimisticSession implements Session {
   }
 
   @Override
+  public Cursor openFilteredCursor(PublishedTable table, BitSet columns, Probe probe, Probe filter)
+      throws SQLException {
+    return getReader().openFilteredCursor(table, columns, probe, filter);
+  }
+
+  @Override
   public @Nullable SlowAccess takeSlowAccess() {
     SlowAccess scan = firstScan;
     firstScan = null;

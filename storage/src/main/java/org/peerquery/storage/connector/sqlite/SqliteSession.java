@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
@@ -121,6 +122,24 @@ final class SqliteSession implements AutoCloseable {
       statements.put(key, statement);
     }
     statement.executeQuery(probe.parameters().toArray(new Object[parameterCount]));
+    return statement;
+  }
+
+  /** The statement is not cached, and is freed when its cursor closes. */
+  Cursor openFilteredCursor(PublishedTable table, BitSet columns, Probe probe, Probe filter)
+      throws SQLException {
+    String clauses =
+        Probe.intersectClauses(
+            probe.formatClauses(table, probe.parameters().size()),
+            filter.formatClauses(table, filter.parameters().size()));
+    SqliteStatement statement =
+        new SqliteStatement(getConnection(), table.formatSelect(columns) + clauses, columns, utf8);
+    try {
+      statement.executeQuery(
+          Stream.concat(probe.parameters().stream(), filter.parameters().stream()).toArray());
+    } finally {
+      statement.discardStatement();
+    }
     return statement;
   }
 
