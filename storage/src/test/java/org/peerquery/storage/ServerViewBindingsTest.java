@@ -190,13 +190,14 @@ class ServerViewBindingsTest extends ServerEngineFixture {
                 CREATE VIEW nested AS SELECT * FROM direct;
                 CREATE MATERIALIZED VIEW copied AS SELECT data FROM direct;
                 CREATE VIEW counted AS SELECT count(l) AS n, count(l.*) AS m FROM loan l;
+                CREATE VIEW window_count AS SELECT count(l.*) OVER () AS n FROM loan l;
                 CREATE VIEW distinct_count AS SELECT count(DISTINCT l) AS n FROM loan l;
                 CREATE VIEW filtered AS SELECT title FROM loan l WHERE l::text LIKE '%p%';
                 CREATE VIEW other_row AS SELECT to_jsonb(g) AS data FROM gift g JOIN loan USING (id);
                 CREATE VIEW subquery AS SELECT to_jsonb(x) AS data FROM (SELECT * FROM loan) AS x
                 """,
             """
-            tables: [direct, nested, copied, counted, distinct_count, filtered, other_row, subquery]
+            tables: [direct, nested, copied, counted, distinct_count, filtered, other_row, subquery, window_count]
             views: {wrapped: 'SELECT title, data FROM nested'}
             """);
     catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
@@ -211,6 +212,7 @@ class ServerViewBindingsTest extends ServerEngineFixture {
               "nested.title",
               "other_row.data",
               "subquery.data",
+              "window_count.n",
               "wrapped.title");
     }
     catalog.acceptLayout();

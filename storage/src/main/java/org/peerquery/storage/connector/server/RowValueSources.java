@@ -27,8 +27,9 @@ record RowValueSources(Map<String, List<String>> columnsBySource, Set<String> ma
 
   /**
    * {@code pg_depend} omits a whole-row reference, so it is taken from the stored query tree, where
-   * it has column number 0. Aggregate 2147 is {@code count(any)}, which reads no column unless
-   * {@code DISTINCT} gives its argument a sort group. The query needs no privilege.
+   * it has column number 0. Aggregate and window function 2147 is {@code count(any)}, which reads
+   * no column unless {@code DISTINCT} gives its argument a sort group. The query needs no
+   * privilege.
    */
   private static final String SOURCES_SQL =
       """
@@ -40,7 +41,7 @@ record RowValueSources(Map<String, List<String>> columnsBySource, Set<String> ma
           JOIN pg_class c ON c.oid = d.refobjid AND c.relkind IN ('v', 'm')),
       row_type AS (
         SELECT (regexp_matches(regexp_replace(r.ev_action::text,
-            ':aggfnoid 2147 [^{}]*[{]TARGETENTRY :expr [{]VAR [^{}]*[}] :resno 1 :resname <> :ressortgroupref 0 ', '', 'g'),
+            ':aggfnoid 2147 [^{}]*[{]TARGETENTRY :expr [{]VAR [^{}]*[}] :resno 1 :resname <> :ressortgroupref 0 |:winfnoid 2147 [^{}]*[{]VAR [^{}]*[}]', '', 'g'),
           ':varattno 0 :vartype ([0-9]+)', 'g'))[1]::oid AS oid, is_materialized
         FROM reached JOIN pg_rewrite r ON r.ev_class = reached.oid AND r.ev_type = '1'
         WHERE strpos(r.ev_action::text, ':varattno 0 ') > 0)
