@@ -111,6 +111,13 @@ final class CaseFilesTest {
         CaseFile.readCase(Path.of("testing/cases/open/key_composite_only_fonds_scoped.json")));
   }
 
+  @Test
+  @ExpectedToFail("only a reversible function passes a link on to a column without a foreign key")
+  void normalizedCopyWithoutAForeignKeyCrossesNoRows() {
+    assertCompleteRows(
+        CaseFile.readCase(Path.of("testing/cases/open/key_normalized_without_foreign_key.json")));
+  }
+
   private void assertCompleteRows(CaseFile caseFile) {
     try (LocalNetwork network =
         new LocalNetwork(caseFile.writeNetwork(scratchDirectory.resolve(caseFile.name())))) {
