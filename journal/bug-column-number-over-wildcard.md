@@ -8,3 +8,4 @@
 - **Test:** `AcceptanceTest.columnNumberIsWithheldOnlyIfItSelectsRowsByAnotherColumn` and `ServerViewBindingsTest.columnNumberOverAShiftedWildcardIsWithheld` failed before.
 - **Script:** `views_check.py`.
 - **Cost:** Not timed.
+- **Open:** A model testing this fix found that a table outside the wildcard also withholds the view if it gains a column up to that number. `peer accept-layout` publishes it again. `AcceptanceTest.columnNumberIgnoresATableOutsideTheWildcard` is expected to fail.

@@ -412,6 +412,15 @@ class AcceptanceTest {
     assertThat(listPublished(catalog).contains("v.title")).isEqualTo(!isWithheld);
   }
 
+  @Test
+  @ExpectedToFail("the column number is applied to each table, not only to those of the wildcard")
+  void columnNumberIgnoresATableOutsideTheWildcard() throws Exception {
+    executeSql(directory, "CREATE TABLE gift (title TEXT, year INT); CREATE TABLE box (code TEXT)");
+    Catalog catalog = startView("v", "SELECT g.*, b.code FROM gift g, box b ORDER BY 2 LIMIT 9");
+    executeSql(directory, "ALTER TABLE box ADD shelf TEXT");
+    assertThat(listPublished(catalog)).contains("v.title");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void renamedSourceTableKeepsAReboundColumnWithheld(boolean isStoredView) throws Exception {
