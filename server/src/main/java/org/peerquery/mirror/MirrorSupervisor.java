@@ -1,6 +1,7 @@
 package org.peerquery.mirror;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.MirrorSet;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.ManifestRegistry;
@@ -21,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * the network chose and that have failed for {@link MirrorSettings#lossMillis}. The owner does
  * that, and while it is down the first running holder. Not thread-safe.
  *
- * <p>Only a member that holds the snapshot replaces a mirror, so that a replaced one, which erases
- * its copy, never had the last.
+ * <p>A replaced mirror erases its copy. So only a member that holds the snapshot replaces one, and
+ * the last holder stays assigned, beyond the target count, until another mirror has a copy.
  */
 final class MirrorSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MirrorSupervisor.class);
@@ -95,8 +97,8 @@ final class MirrorSupervisor {
             .isEmpty()) {
       return;
     }
-    List<String> assigned = new ArrayList<>(manifest.mirrors().assigned());
-    List<String> lost = listLostMirrors(manifest, earlierDeadlines);
+    List<String> assigned = listMirrorsWithinTarget(manifest.mirrors());
+    List<String> lost = listLostMirrors(manifest, assigned, earlierDeadlines);
     int neededCount = manifest.mirrors().targetCount() - assigned.size() + lost.size();
     for (String added : chooser.chooseMirrors(target, assigned, neededCount)) {
       // A lost mirror may still return, so it stays until there is a replacement.
@@ -107,6 +109,12 @@ final class MirrorSupervisor {
       }
       assigned.add(added);
       neededCount--;
+    }
+    List<String> holders = manifest.mirrors().holders();
+    if (!holders.isEmpty()
+        && Collections.disjoint(assigned, holders)
+        && assigned.size() < MirrorSet.MAX_COUNT) {
+      assigned.add(holders.getLast());
     }
     assignMirrors(manifest, assigned);
     if (neededCount > 0 && !chooser.listCandidates(target, assigned).isEmpty()) {
@@ -122,10 +130,18 @@ final class MirrorSupervisor {
     }
   }
 
+  /** Omits the replaced holder. If that is this member, it omits another mirror instead. */
+  private List<String> listMirrorsWithinTarget(MirrorSet mirrors) {
+    List<String> assigned = new ArrayList<>(mirrors.assigned());
+    while (assigned.size() > mirrors.targetCount()) {
+      assigned.remove(assigned.size() - (assigned.getLast().equals(localName) ? 2 : 1));
+    }
+    return assigned;
+  }
+
   private List<String> listLostMirrors(
-      Manifest manifest, Map<Assignment, Deadline> earlierDeadlines) {
-    List<String> others =
-        manifest.mirrors().assigned().stream().filter(name -> !name.equals(localName)).toList();
+      Manifest manifest, List<String> assigned, Map<Assignment, Deadline> earlierDeadlines) {
+    List<String> others = assigned.stream().filter(name -> !name.equals(localName)).toList();
     Map<String, MirrorProto.ProbeReply> replies =
         chooser.probeMembers(SnapshotFetcher.Target.fromManifest(manifest), others);
     List<String> lost = new ArrayList<>();

@@ -249,6 +249,37 @@ final class MirrorServiceTest {
   }
 
   @Test
+  void replacedMirrorKeepsTheLastCopyUntilItsReplacementHasOne() throws Exception {
+    Manifest manifest = blockReplacementMirror();
+    network.stopNode("jena");
+    network.stopNode("halle");
+    assertThat(readManifests().findSnapshotManifest("jena").mirrors())
+        .isEqualTo(new MirrorSet(List.of("halle", "gotha"), List.of("gotha"), 1));
+
+    network.reportPermission.complete(true);
+    startMirrors("gotha");
+    waitUntil(
+        "gotha is the only mirror",
+        () ->
+            readManifests()
+                .findSnapshotManifest("jena")
+                .mirrors()
+                .equals(new MirrorSet(List.of("gotha"), List.of("gotha"), 1)));
+    assertThat(findCopy("gotha", manifest).getRowCount()).isEqualTo(2001);
+  }
+
+  @Test
+  void replacedMirrorIsDroppedOnceItsReplacementHasACopy() throws Exception {
+    blockReplacementMirror();
+    network.reportPermission.complete(true);
+    awaitHolders("halle");
+
+    network.stopNode("jena");
+    startMirrors("gotha");
+    waitUntil("gotha erases its copy", () -> !network.storesText("gotha", SECRET));
+  }
+
+  @Test
   void missingMirrorIsAddedOnceAMemberOffersEnough() throws Exception {
     network.startNode("gotha", Publishing.Mirrors.NONE, 1_000);
     network.startNode("jena", new Publishing.Mirrors(List.of(), 1), 0);
@@ -539,6 +570,31 @@ final class MirrorServiceTest {
     network.reportPermission = new CompletableFuture<>();
     startMirrors("gotha");
     waitUntil("gotha reports its copy", network.delayedReport::isDone);
+    return manifest;
+  }
+
+  /** Stops the only holder, gotha. Its replacement, halle, cannot report a copy. */
+  private Manifest blockReplacementMirror() throws IOException {
+    startMirrors("gotha");
+    network.startNode("jena", new Publishing.Mirrors(List.of(), 1), 0);
+    waitUntil(
+        "jena knows the capacity of gotha",
+        () ->
+            network
+                    .getNode("jena")
+                    .getRegistry()
+                    .getAddressBook()
+                    .findMember("gotha")
+                    .mirrorCapacityBytes()
+                > 0);
+    Manifest manifest = publishSnapshot();
+    awaitHolders("gotha");
+    network.stopNode("gotha");
+    network.reportPermission = new CompletableFuture<>();
+    startMirrors("halle");
+    waitUntil(
+        "halle is assigned",
+        () -> readManifests().findSnapshotManifest("jena").involvesMember("halle"));
     return manifest;
   }
 
