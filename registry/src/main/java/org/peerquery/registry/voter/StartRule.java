@@ -38,7 +38,9 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
     String source = findMostAdvanced(_ -> true);
     Configuration configuration = getStatus(source).configuration();
     List<String> absentVoters =
-        configuration.voters().stream().filter(voter -> !statuses.containsKey(voter)).toList();
+        listRequiredMembers(getStatus(source)).stream()
+            .filter(voter -> !statuses.containsKey(voter))
+            .toList();
     List<String> emptyVoters =
         selectVoters(status -> !status.intact()).stream()
             .filter(configuration.voters()::contains)
@@ -78,6 +80,15 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
 
   ReplicaStatus getStatus(String voter) {
     return Objects.requireNonNull(statuses.get(voter));
+  }
+
+  /**
+   * The learner of four voters may have been promoted. It then forms a majority with two of them,
+   * and has the only copy of their changes if both have old disks.
+   */
+  private static List<String> listRequiredMembers(ReplicaStatus source) {
+    List<String> voters = source.configuration().voters();
+    return voters.size() == 2 * Configuration.MAX_LOST_DISK_COUNT ? source.members() : voters;
   }
 
   private String findMostAdvanced(Predicate<ReplicaStatus> condition) {

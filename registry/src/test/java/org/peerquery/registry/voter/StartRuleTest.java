@@ -15,12 +15,18 @@ class StartRuleTest {
 
   /** Gives the voters from a on the {@code lastIndexes} in term 1, where 0 is an empty disk. */
   private static StartRule createRule(int voterCount, long markIndex, long... lastIndexes) {
+    return createRuleWithLearners(voterCount, 0, markIndex, lastIndexes);
+  }
+
+  private static StartRule createRuleWithLearners(
+      int voterCount, int learnerCount, long markIndex, long... lastIndexes) {
     List<String> voters = VOTERS.subList(0, voterCount);
+    List<String> members = VOTERS.subList(0, voterCount + learnerCount);
     Map<String, ReplicaStatus> statuses = new HashMap<>();
     for (int index = 0; index < lastIndexes.length; index++) {
       LogPosition position = new LogPosition(1, lastIndexes[index]);
       statuses.put(
-          voters.get(index),
+          members.get(index),
           new ReplicaStatus(
               false,
               false,
@@ -29,7 +35,7 @@ class StartRuleTest {
               position,
               position,
               new Configuration(0, voters),
-              voters,
+              members,
               "",
               0));
     }
@@ -57,5 +63,16 @@ class StartRuleTest {
       assertThatThrownBy(rule::chooseComparedSource)
           .hasMessageContaining("to rule out an old disk");
     }
+  }
+
+  @Test
+  void fourVotersWithoutWitnessesAlsoNeedTheirLearner() {
+    assertThatThrownBy(createRuleWithLearners(4, 1, 0, 5, 5, 7, 5)::chooseComparedSource)
+        .hasMessageContaining("needs [e] to rule out an old disk");
+    assertThat(createRuleWithLearners(4, 1, 0, 5, 5, 7, 5, 9).chooseComparedSource())
+        .isEqualTo("e");
+    assertThat(createRuleWithLearners(4, 1, 0, 7, 7, 7, 7, 0).chooseComparedSource())
+        .isEqualTo("a");
+    assertThat(createRuleWithLearners(1, 1, 0, 7).chooseComparedSource()).isEqualTo("a");
   }
 }
