@@ -91,6 +91,9 @@ final class LayoutSource {
     }
     if (accepted != null) {
       accepted = accepted.markUnverifiedColumns(savedLayouts);
+      if (initialRecord == null) {
+        accepted = accepted.markUnknownViews(config);
+      }
     }
     if (initialRecord != null && initialRecord.equals(accepted)) {
       confirmProvisional();

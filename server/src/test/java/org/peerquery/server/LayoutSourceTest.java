@@ -156,6 +156,33 @@ final class LayoutSourceTest {
     assertThat(listNames(startCatalog(first).refreshLayout())).doesNotContain("remark.note");
   }
 
+  @Test
+  void lostRecordWithholdsAViewThatNoRetainedLayoutHas() throws Exception {
+    SqliteFixture.createCatalog(directory, VIEWS_SCHEMA_SQL, VIEWS_YAML);
+    Layout first = startCatalog().refreshLayout();
+    SqliteFixture.executeSql(directory, REBINDING_SQL);
+    Layout last = startCatalog(first).refreshLayout();
+    restoreRecord(RestoredRecord.NONE, first);
+
+    assertThat(startCatalog(last).refreshLayout()).isEqualTo(last);
+    Catalog restarted = startCatalog(last);
+    assertThat(restarted.refreshLayout()).isEqualTo(last);
+    assertThat(restarted.acceptLayout()).contains("holding.origin");
+    assertThat(listNames(startCatalog(last).refreshLayout())).isEqualTo(listNames(first));
+  }
+
+  @Test
+  @ExpectedToFail("a view that the record and all retained layouts lack looks new in peer.yaml")
+  void earlierRecordWithholdsAViewThatNoRetainedLayoutHas() throws Exception {
+    SqliteFixture.createCatalog(directory, VIEWS_SCHEMA_SQL, VIEWS_YAML);
+    Layout first = startCatalog().refreshLayout();
+    SqliteFixture.executeSql(directory, REBINDING_SQL);
+    Layout last = startCatalog(first).refreshLayout();
+    restoreRecord(RestoredRecord.WITHOUT_VIEWS, first);
+
+    assertThat(listNames(startCatalog(last).refreshLayout())).doesNotContain("holding.origin");
+  }
+
   private void restoreRecord(RestoredRecord record, Layout layout) throws IOException {
     AcceptedLayoutFile file = new StateDirectory(directory).getAcceptedLayoutFile();
     PeerConfig config = PeerConfig.loadFile(directory.resolve("peer.yaml"), Publishing.DEFAULT);

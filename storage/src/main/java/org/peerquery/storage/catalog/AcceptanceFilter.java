@@ -98,11 +98,15 @@ final class AcceptanceFilter {
                   : storedTables.getNames(),
               reader);
     }
+    List<String> markedNames =
+        previous.unverifiedColumns().equals(AcceptedLayout.ALL_COLUMNS)
+            ? StoredTables.listColumnNames(table)
+            : previous.unverifiedColumns();
     // A column that the view lacks now can only return by a change of the recorded sources.
     List<String> unverifiedNames =
         acceptsAll || sourceColumns.isEmpty()
             ? List.of()
-            : previous.unverifiedColumns().stream()
+            : markedNames.stream()
                 .filter(
                     name ->
                         !previous.sourceColumns().isEmpty()

@@ -16,6 +16,9 @@ import org.peerquery.storage.config.PeerConfig;
  * so a table that is dropped and created again is published again.
  */
 public record AcceptedLayout(Map<String, Entry> tables) {
+  /** The {@link Entry#unverifiedColumns} of a view whose columns have not been read yet. */
+  static final List<String> ALL_COLUMNS = List.of("*");
+
   public static final AcceptedLayout EMPTY = new AcceptedLayout(Map.of());
 
   /**
@@ -119,6 +122,20 @@ public record AcceptedLayout(Map<String, Entry> tables) {
                   .toList();
           return new Entry(entry.columns(), entry.viewSql(), Map.of(), unverifiedColumns);
         });
+    return new AcceptedLayout(marked);
+  }
+
+  /**
+   * Marks as unverified all columns of each view of {@code config} that has no entry. After the
+   * loss of the record, such a view may have been withheld as rebound in all retained layouts.
+   */
+  public AcceptedLayout markUnknownViews(PeerConfig config) {
+    Map<String, Entry> marked = new HashMap<>(tables);
+    config
+        .views()
+        .forEach(
+            (name, _) ->
+                marked.putIfAbsent(name.text(), new Entry(List.of(), "", Map.of(), ALL_COLUMNS)));
     return new AcceptedLayout(marked);
   }
 
