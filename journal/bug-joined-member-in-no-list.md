@@ -1,4 +1,4 @@
-# A member without a layout is in no list of an answer: no wrong answer
+# Open: a member without a layout is in no list of an answer
 
 - **Found by.** A model testing the core, with its checker.
 - **Symptom.** Between `peer join` and the first saved layout, `covered`, `unreached` and `excluded` all omit the name that `peer list` shows. No row is wrong or missing, since no mapping can name it yet.
@@ -11,5 +11,6 @@
   | Save a layout with the join | `peer join` reads no `peer.yaml`. An empty layout would end that wait too early as well. |
 
   Coordinators of 0.2.0 would also keep omitting it, so the lists of one version would depend on the coordinator.
-- **Test.** `AddressCommandTest.answerListsThePeersOfItsVersionBeforeAndAfterAFirstStart` replaces `answerListsAMemberThatHasJoinedAndNotStarted`. It compares all three lists with the version's peers, before and after the start.
+- **Test.** `AddressCommandTest.answerListsThePeersOfItsVersionBeforeAndAfterAFirstStart` compares all three lists with the version's peers, before and after the start.
+  `answerListsAMemberThatHasJoinedAndNotStarted` stays an expected failure, since the contract says "every other member".
 - **Script.** `joined_member_is_in_no_coverage_list.py` compares the answer with `GET /v1/members`, which lists addresses and is not tied to the answer's version.

@@ -126,6 +126,13 @@ class AddressCommandTest {
   }
 
   @Test
+  @ExpectedToFail("the coverage lists the peers of the graph, which have saved a layout")
+  void answerListsAMemberThatHasJoinedAndNotStarted() throws IOException {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    assertThat(network.queryTitles("bonn", 1800).toString()).contains("gotha");
+  }
+
+  @Test
   void answerListsThePeersOfItsVersionBeforeAndAfterAFirstStart() throws IOException {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
     assertAnswerListsPeers("bonn");
