@@ -7,3 +7,4 @@
 - **Test:** `joinsTwoCompositeKeysToOneTable` of `SqliteKeysTest` and `ServerSchemaTest`.
 - **Script:** `two_composite_keys_to_one_parent_lose_rows.py`.
 - **Cost:** Such a parent column now reads in one spelling, by a lookup for each row, and is probed only for keys. Not timed.
+- **Open:** Without an index that starts with each referenced column, the rows are still lost, as in a hierarchy. A model found that with random foreign keys, and attempted no fix. `SqliteKeysTest.joinsTwoKeysToOneTableWhoseTextColumnStartsNoIndex` is expected to fail.

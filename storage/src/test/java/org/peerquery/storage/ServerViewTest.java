@@ -1,6 +1,7 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
@@ -179,6 +180,26 @@ class ServerViewTest extends ServerEngineFixture {
                 : "ALTER TABLE note MODIFY access VARCHAR(9) COLLATE utf8mb4_unicode_ci; DROP INDEX words ON letter"));
     assertThat(catalog.refreshLayout().tables()).extracting(Table::name).containsExactly("letter");
     assertThat(catalog.getSchema().omissions().problems()).hasSize(isPostgres() ? 2 : 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE setting SET cutoff = 'x'", "INSERT INTO setting VALUES ('1')"})
+  void viewThatFailsOnItsDataStaysInTheLayout(String changeSql) throws Exception {
+    assumeTrue(isPostgres());
+    String database = changeSql.startsWith("UPDATE") ? "invalid_value" : "second_row";
+    Catalog catalog =
+        createCatalog(
+            database,
+            """
+            CREATE TABLE letter (year INT); CREATE TABLE setting (cutoff TEXT); INSERT INTO setting VALUES ('1900');
+            CREATE FUNCTION get_cutoff() RETURNS INT STABLE LANGUAGE sql AS 'SELECT (SELECT cutoff::int FROM setting)';
+            CREATE VIEW released AS SELECT year FROM letter WHERE year < get_cutoff()
+            """,
+            "tables: [letter, released]");
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(database, changeSql + "; ALTER TABLE letter ADD title TEXT");
+    assertThatThrownBy(catalog::refreshLayout).hasMessageContaining("get_cutoff");
+    assertThat(catalog.getLayout().tables()).extracting(Table::name).contains("released");
   }
 
   @Test

@@ -577,6 +577,15 @@ class SqliteKeysTest {
         .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
   }
 
+  @Test
+  @ExpectedToFail("without an index that starts with fonds, a row follows only one of its keys")
+  void joinsTwoKeysToOneTableWhoseTextColumnStartsNoIndex() throws Exception {
+    String sql =
+        ForeignKeyJoins.formatKeysToOneTable("TEXT COLLATE NOCASE")
+            .replace("PRIMARY KEY (fonds, num)", "PRIMARY KEY (num, fonds)");
+    ForeignKeyJoins.assertKeysToOneTableJoin(createCatalog(directory, sql, "tables: all"));
+  }
+
   private void assertJoinsBothParents(String secondType, String config) throws Exception {
     String sql =
         """

@@ -22,6 +22,8 @@ import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.ValueLimit;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Describes the tables of a database server. */
 final class ServerSchemaReader implements SchemaReader {
@@ -29,8 +31,8 @@ final class ServerSchemaReader implements SchemaReader {
 
   /**
    * A view has invalid references, a missing definer, an illegal mix of collations, an ambiguous
-   * name, a UNION or column list of another width, no FULLTEXT index for its MATCH, or an operand
-   * of the wrong type or character set.
+   * name, a UNION, subquery or column list of another width, no FULLTEXT index for its MATCH, or an
+   * operand of the wrong type or character set.
    */
   private static final Set<Integer> MARIADB_INVALID_VIEW_ERRORS =
       Set.of(
@@ -42,6 +44,7 @@ final class ServerSchemaReader implements SchemaReader {
           1271,
           1052,
           1222,
+          1241,
           1353,
           4002,
           1191,
@@ -54,11 +57,10 @@ final class ServerSchemaReader implements SchemaReader {
           4079);
 
   /**
-   * The SQLSTATE classes of an unsupported feature, a subquery of another width, a constant that
-   * its type rejects, an unknown schema, and a syntax or access error.
+   * The SQLSTATE classes of an unsupported feature, an unknown schema, and a syntax or access
+   * error. The data can cause the errors of classes 21 and 22, even while a view is planned.
    */
-  private static final List<String> DEFINITION_ERROR_CLASSES =
-      List.of("0A", "21", "22", "3F", "42");
+  private static final List<String> DEFINITION_ERROR_CLASSES = List.of("0A", "3F", "42");
 
   private static final String POSTGRES_UNPOPULATED_VIEW_STATE = "55000";
 
@@ -266,7 +268,19 @@ final class ServerSchemaReader implements SchemaReader {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
     return DEFINITION_ERROR_CLASSES.stream().anyMatch(state::startsWith)
         || state.equals(POSTGRES_UNPOPULATED_VIEW_STATE)
+        || (state.startsWith("22") && hasStatementPosition(failure))
         || MARIADB_INVALID_VIEW_ERRORS.contains(failure.getErrorCode());
+  }
+
+  /** PostgreSQL reports a position for a constant that its type rejects, but not for a row. */
+  private static boolean hasStatementPosition(SQLException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof PSQLException error) {
+        ServerErrorMessage message = error.getServerErrorMessage();
+        return message != null && message.getPosition() > 0;
+      }
+    }
+    return false;
   }
 
   /** {@code indexes} are the rows of {@link Dialect#getIndexesSql}. */
