@@ -53,7 +53,20 @@ final class CompositeKeys {
             .filter(other -> other.getClause() != KeyClause.VALUE)
             .filter(other -> !other.getUses().getFirst().isMakeKey())
             .filter(other -> rowColumn.equals(findKeyColumn(other.getUses(), links, layout)))
+            .filter(other -> !fillsSeveralRows(other, rowColumn))
             .anyMatch(other -> uses.stream().allMatch(use -> readsSameRow(use, other)));
+  }
+
+  /**
+   * Returns whether {@code key} fills {@code rowColumn} from several expressions, such as a sender
+   * and an addressee. Only the other columns then link the rows that one source row yields.
+   */
+  private static boolean fillsSeveralRows(MappingKey key, ColumnId rowColumn) {
+    return key.getGroups().stream()
+            .filter(
+                group -> group.stream().map(KeyUse::getTargetColumn).anyMatch(rowColumn::equals))
+            .count()
+        > 1;
   }
 
   /** Returns whether the rule of {@code use} writes only literals beside it, as for a fonds row. */
