@@ -40,11 +40,15 @@ abstract class Connection extends TlsChannelHandler implements FrameReader.Liste
 
   abstract void handleDisconnect();
 
+  boolean hasFinishedHandshake() {
+    return isAuthenticated;
+  }
+
   final void attachChannel(Channel channel, SslContext tlsContext) {
     var _ =
         context.scheduleTask(
             () -> {
-              if (!isAuthenticated && isOpen()) {
+              if (!hasFinishedHandshake() && isOpen()) {
                 closeChannel();
               }
             },

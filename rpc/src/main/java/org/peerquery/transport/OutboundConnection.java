@@ -202,6 +202,12 @@ final class OutboundConnection extends Connection {
     listeners.forEach(listener -> listener.handleClose(reason));
   }
 
+  /** Includes the first pong. Until then nothing is sent that would expose a half-open socket. */
+  @Override
+  boolean hasFinishedHandshake() {
+    return isEstablished;
+  }
+
   @Override
   void handleAuthentication(String name, String fingerprint) {
     if (Objects.requireNonNull(destination).fingerprint().equals(fingerprint)

@@ -6,13 +6,18 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongSupplier;
@@ -311,6 +317,41 @@ class NettyTransportTest {
     assertThat(queuedResponse.join()).isNotEmpty();
     assertThat(sendRequest(bonn, "jena", ECHO).join()).isEqualTo(PAYLOAD);
     assertThat(received).as("the request that was reported as not sent").isEmpty();
+  }
+
+  @Test
+  void connectionWithoutAFirstPongIsReplaced() throws Exception {
+    SslContext tlsContext = TlsContexts.createPeerServerContext(jena.getIdentity());
+    Set<Channel> pingedChannels = ConcurrentHashMap.newKeySet();
+    Channel listener =
+        new ServerBootstrap()
+            .group(bonn.getTransport().getEventLoop())
+            .channel(EventLoops.getServerChannelClass())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            tlsContext.newHandler(channel.alloc()),
+                            new SimpleChannelInboundHandler<Object>() {
+                              @Override
+                              protected void channelRead0(
+                                  ChannelHandlerContext context, Object message) {
+                                pingedChannels.add(channel);
+                              }
+                            });
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    addressBook.putMember(
+        new Member("jena", "127.0.0.1", port, Set.of(), jena.getIdentity().getFingerprint()));
+    var _ = sendRequest(bonn, "jena", ECHO);
+    waitUntil("a second connection sends its ping", () -> pingedChannels.size() > 1);
   }
 
   @Test
