@@ -9,6 +9,10 @@
 | `2d7b8694` | The same, alternating | 120 s | 47,850 each | 3, 1, 1 | | |
 | `170d5c1c` | Idle host, three later runs | 120 s | 47,850 each | 31, 17, 19 | | 0.01% at most |
 | `8a075fa6` | The same, alternating | 120 s | 47,850 each | 8, 8, 17 | | 0.01% |
+| `170d5c1c` | Slower host, three runs | 120 s | 47,850 each | 48, 44, 45; 2 missing | | 2.1%, 14%, 0.08% |
+| `71a6e048` | The same, alternating | 120 s | About 47,850 each | 70, 6, 13 | | 16%, 19%, 6.7% |
+| `170d5c1c` | Host that was busy at first, three runs | 120 s | 47,850 each | 47, 57, 19; 4 missing | | 10%, 0.01%, 0.01% |
+| `ca8d72af` | The same, alternating | 120 s | About 47,850 each | 9, 5, 5 | | 59%, 0.4%, 0.01% |
 | `2801c5a5` | Shared host, up to 2% stolen | 100 s | 39,726 | 81 | | 31% |
 | `5bf675f6` | Shared host, up to 25% stolen; with safepoint logs | 100 s | 39,768 | 20 | 5 | 56% |
 | `8a075fa6` | Shared host, up to 9% stolen; all rows | 960 s | 387,663 | 17 | 4 | 15% |
@@ -32,6 +36,7 @@ The rest concerns live members.
   A larger reserve on a cold peer would take time from queries just when they are slowest.
 - **Cost of other fixes:** `8a075fa6` needs 2 to 9 ms more CPU time a query than 0.2.0, and `2d7b8694` needed 1 to 7 ms more in its own comparison. [The timer for stalls](bug-later-data-hides-socket-wait.md) takes
   about 2 ms a second in each peer, which would be 4 ms a query here. Whether it causes the higher count of late responses since `2d7b8694` is unknown.
+  `71a6e048` needed 71, 72 and 69 ms against 61, 69 and 58, and `ca8d72af` 58, 62 and 56 ms against 65, 56 and 48; its first run refused most queries. Those twelve runs had no packet capture.
 - **Script:** `deadlines/known_k4_k5_cold_start_answers_late.py` passes on an idle machine. Beside other work, one of its three rounds had 7 late responses of 3,200, the longest 2,513 ms.
 - **Test:** None; it needs a saturated machine.
 - **The project's own generator:** One [overloaded run](../docs/performance.md#overload) of `35b7f5bd` had one late response of 47,929, by 18 ms beyond the 250. It had no packet capture.

@@ -24,6 +24,7 @@ Models that attacked the fixes since 0.2.0 listed these. They come from reading 
 | Load | Seen, also with 0.2.0: two joins with `OR`, of 10,000 and 50,000 rows, reached timeouts of 20 and 60 s. |
 | | Send queues are outside the memory budget, so many slow receivers could exhaust a relay's heap. One try did not show it. |
 | | Seen once: a member was unreachable for 11 s after one gateway had left and joined again, while its other gateway was paused. |
+| | Raft messages alone never start the check for silence, and an accepted connection has no idle timeout. |
 | Tools | `peer import` takes a row such as `1; Goethe; 1793` in a file with commas for a short row. |
 | | The cluster commands do not trust the own certificate of a peer on another host. |
 | | A peer tries only the first address of a host name. |
