@@ -21,7 +21,7 @@ Those that shaped this code:
 | The mirror has no whole copy, or follows an older version | No progress | Fallback to all rows; files are named by id |
 
 That model has neither several mirrors nor their replacement. One rule was added by reasoning: only a member that holds the snapshot may replace a
-mirror, since the replaced one erases its copy. A [later model](bug-untested-mirror-faults.md#the-models) showed that this is [not enough](bug-replaced-mirror-erases-last-copy.md).
+mirror, since the replaced one erases its copy. A [later model](bugs/untested-mirror-faults.md#the-models) showed that this is [not enough](bugs/replaced-mirror-erases-last-copy.md).
 
 ## Manifests
 

@@ -31,7 +31,7 @@ wordings of the clauses each failed 2 to 5 cases.
 
 What it loses: behind a flat layout, a letter with two senders is two letters. A later mapping no longer reunites two partial
 rows with one id. A sheet with one row for each party falls apart unless its mapping says `SET KEYS BY VALUE`, which is why
-`ambiguous_key` is a refusal. [Three further kinds of mapping](bug-accepted-mappings-cross-rows.md) needed later fixes.
+`ambiguous_key` is a refusal. [Three further kinds of mapping](bugs/accepted-mappings-cross-rows.md) needed later fixes.
 
 ## Rejected
 
@@ -65,7 +65,7 @@ all with an attribute-value member. Closing those is the planner's work.
 `peer_scoped` has to work on the union of all paths, whose last mappings link different columns. Within a key and its foreign
 keys, the hidden keys decide. For a join with another column, passing each path's `KeyLinks` into the query would have split every
 plan by incoming mapping. Instead the join is a disjunction: equal hidden keys, which holds if the mapping linked the columns, or
-equal path-local keys of the value, which a linked column lacks. A column has [one such key for each scoped key](bug-peer-scoped-joins.md).
+equal path-local keys of the value, which a linked column lacks. A column has [one such key for each scoped key](bugs/peer-scoped-joins.md).
 
 The reference evaluator shares the compiler with the planner, so it was compared with a separate Python evaluator that applies the
 clauses directly. They agreed on all 898 random networks that the latter finished, of 900: 300 letter networks with natural keys,

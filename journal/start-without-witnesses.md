@@ -1,6 +1,6 @@
 # Why a start without witnesses waits for all five voters
 
-Since the fix for [two old disks](bug-two-old-disks.md), a network without witnesses answers no query after an outage of the majority until all five voters are back.
+Since the fix for [two old disks](bugs/two-old-disks.md), a network without witnesses answers no query after an outage of the majority until all five voters are back.
 The question was whether queries could resume sooner, with any two disks still allowed to be old.
 
 ## The bound

@@ -13,7 +13,7 @@ Models that attacked the fixes since 0.2.0 listed these. They come from reading 
 | | The fence of `peer recover` uses the voters of the old log, and does not notice voters that ran and stopped again. |
 | | History compaction has hardly run under faults. |
 | Snapshots | A view that is deleted during the upgrade may stay if the peer ends before it has withdrawn it. |
-| | A mirror's report that is [delayed across its drop and new assignment](bug-untested-mirror-faults.md#mirrors). |
+| | A mirror's report that is [delayed across its drop and new assignment](bugs/untested-mirror-faults.md#mirrors). |
 | | `ChecksumVfs` has run only on x86-64 Linux. |
 | | Seen once: `cluster start` reported a missing snapshot during a switch from live. |
 | | A live member that has joined again and later switches to snapshots may be unreached during its first export. |

@@ -25,7 +25,7 @@ this repository.
 | **Marks at six of nine witnesses before each flush returns** | No violation with 3 voters, 3 terms and 3 entries (56 million states), nor with 5 voters, 2 terms and 1 entry. Seven witnesses with quorums of five are the minimum for two absent and two restored. |
 
 With one voter added or removed, the model has no violation either: 3 terms and 2 entries, 2.5 and 3.7 million states.
-Successive changes of the voters have a [coarser model](bug-untested-mirror-faults.md#the-models), and `RandomFaultTest`.
+Successive changes of the voters have a [coarser model](bugs/untested-mirror-faults.md#the-models), and `RandomFaultTest`.
 
 ### When witnesses are down
 
