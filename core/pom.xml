@@ -9,6 +9,11 @@
   <artifactId>peerquery-core</artifactId>
   <description>Values, layouts, goals and their encoding.</description>
 
+  <properties>
+    <!-- bin/peerquery sets it to "+COMMIT". -->
+    <version.suffix/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.peerquery</groupId>
@@ -20,4 +25,21 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- The commit also changes when no file of this module does. -->
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifestEntries>
+              <Implementation-Version>${project.version}${version.suffix}</Implementation-Version>
+            </manifestEntries>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

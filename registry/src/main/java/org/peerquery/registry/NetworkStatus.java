@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /**
@@ -106,6 +107,15 @@ public record NetworkStatus(List<MemberStatus> members) {
         members.stream()
             .filter(status -> status.liveness == Liveness.DOWN)
             .map(status -> status.member.name()));
+    int minimumRelease = Releases.getMinimum(members.stream().map(MemberStatus::member).toList());
+    addWarning(
+        warnings,
+        "members below the minimum release number %d, which need an upgrade"
+            .formatted(minimumRelease),
+        members.stream()
+            .map(MemberStatus::member)
+            .filter(member -> member.releaseNumber() < minimumRelease)
+            .map(Member::name));
     addWarning(
         warnings,
         "members without their snapshot",

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Release;
 import org.peerquery.proto.TransportProto;
 import org.peerquery.wire.EnumCodec;
 
@@ -18,6 +19,7 @@ import org.peerquery.wire.EnumCodec;
  * @param fingerprint the fingerprint of the only public key that may act as {@code name}
  * @param mirrorCapacityBytes the disk space that it offers for the snapshots of others
  * @param approvedRoles the roles that a voter lets the network give it while it offers them
+ * @param releaseNumber the {@link Release#NUMBER} that it last reported, or 0
  */
 public record Member(
     String name,
@@ -26,7 +28,8 @@ public record Member(
     String fingerprint,
     long mirrorCapacityBytes,
     Offer offer,
-    Set<Role> approvedRoles) {
+    Set<Role> approvedRoles,
+    int releaseNumber) {
   public static final EnumCodec<Role, TransportProto.Role> ROLES =
       new EnumCodec<>(Role.class, TransportProto.Role.class);
 
@@ -37,9 +40,10 @@ public record Member(
     approvedRoles = Set.copyOf(approvedRoles);
   }
 
-  /** Creates a member that offers no capacity and no role. */
+  /** Creates a member of this release that offers no capacity and no role. */
   public Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
-    this(name, new Address(host, port), roles, fingerprint, 0, Offer.NONE, Set.of());
+    this(
+        name, new Address(host, port), roles, fingerprint, 0, Offer.NONE, Set.of(), Release.NUMBER);
   }
 
   public static Member fromProto(TransportProto.Member member) {
@@ -51,7 +55,8 @@ public record Member(
         member.getFingerprint(),
         member.getMirrorCapacityBytes(),
         Offer.fromProto(member.getOffer()),
-        decodeRoles(member.getApprovedRolesList()));
+        decodeRoles(member.getApprovedRolesList()),
+        member.getReleaseNumber());
   }
 
   static Set<Role> decodeRoles(List<TransportProto.Role> roles) {
@@ -75,6 +80,7 @@ public record Member(
         .setMirrorCapacityBytes(mirrorCapacityBytes)
         .setOffer(offer.toProto())
         .addAllApprovedRoles(encodeRoles(approvedRoles))
+        .setReleaseNumber(releaseNumber)
         .build();
   }
 
@@ -84,23 +90,40 @@ public record Member(
   }
 
   public Member replaceMirrorCapacity(long byteCount) {
-    return new Member(name, address, roles, fingerprint, byteCount, offer, approvedRoles);
+    return new Member(
+        name, address, roles, fingerprint, byteCount, offer, approvedRoles, releaseNumber);
   }
 
   public Member replaceAddress(Address other) {
-    return new Member(name, other, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles);
+    return new Member(
+        name, other, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles, releaseNumber);
   }
 
   Member replaceFingerprint(String other) {
-    return new Member(name, address, roles, other, mirrorCapacityBytes, offer, approvedRoles);
+    return new Member(
+        name, address, roles, other, mirrorCapacityBytes, offer, approvedRoles, releaseNumber);
   }
 
   public Member replaceOffer(Offer other) {
-    return new Member(name, address, roles, fingerprint, mirrorCapacityBytes, other, approvedRoles);
+    return new Member(
+        name,
+        address,
+        roles,
+        fingerprint,
+        mirrorCapacityBytes,
+        other,
+        approvedRoles,
+        releaseNumber);
   }
 
   public Member replaceRoles(Set<Role> granted, Set<Role> approved) {
-    return new Member(name, address, granted, fingerprint, mirrorCapacityBytes, offer, approved);
+    return new Member(
+        name, address, granted, fingerprint, mirrorCapacityBytes, offer, approved, releaseNumber);
+  }
+
+  public Member replaceReleaseNumber(int other) {
+    return new Member(
+        name, address, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles, other);
   }
 
   /** Returns whether the network may give it {@code role} without an administrator's request. */

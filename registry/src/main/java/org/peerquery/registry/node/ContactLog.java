@@ -3,6 +3,7 @@ package org.peerquery.registry.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -18,13 +19,25 @@ final class ContactLog {
 
   private final Map<String, Contact> contactsByMember = new ConcurrentHashMap<>();
 
-  record Contact(long nanoTime, String release, boolean lacksSnapshot) {
+  /** {@code releaseNumber} is empty if the contact came through a voter that drops it. */
+  record Contact(long nanoTime, String release, OptionalInt releaseNumber, boolean lacksSnapshot) {
     Contact {
       release = release.substring(0, Math.min(release.length(), MAX_RELEASE_LENGTH));
     }
 
     Duration getAge() {
       return Duration.ofNanos(System.nanoTime() - nanoTime);
+    }
+
+    RegistryProto.SurveyReply.Contact toProto(String member) {
+      var contact =
+          RegistryProto.SurveyReply.Contact.newBuilder()
+              .setMember(member)
+              .setAgeMillis(getAge().toMillis())
+              .setRelease(release)
+              .setLacksSnapshot(lacksSnapshot);
+      releaseNumber.ifPresent(contact::setReleaseNumber);
+      return contact.build();
     }
   }
 
@@ -45,6 +58,9 @@ final class ContactLog {
                 new Contact(
                     requestNanos - TimeUnit.MILLISECONDS.toNanos(contact.getAgeMillis()),
                     contact.getRelease(),
+                    contact.hasReleaseNumber()
+                        ? OptionalInt.of(contact.getReleaseNumber())
+                        : OptionalInt.empty(),
                     contact.getLacksSnapshot())));
   }
 
@@ -58,14 +74,7 @@ final class ContactLog {
 
   List<RegistryProto.SurveyReply.Contact> encodeContacts() {
     return contactsByMember.entrySet().stream()
-        .map(
-            entry ->
-                RegistryProto.SurveyReply.Contact.newBuilder()
-                    .setMember(entry.getKey())
-                    .setAgeMillis(entry.getValue().getAge().toMillis())
-                    .setRelease(entry.getValue().release())
-                    .setLacksSnapshot(entry.getValue().lacksSnapshot())
-                    .build())
+        .map(entry -> entry.getValue().toProto(entry.getKey()))
         .toList();
   }
 }

@@ -22,6 +22,7 @@ import org.peerquery.registry.voter.AddressValidator;
 import org.peerquery.security.Secrets;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,7 +161,7 @@ final class MemberChanges {
    */
   private @Nullable String addReplacementVoter(String leavingName, Deadline deadline) {
     List<Member> candidates =
-        directory.listMembers().stream()
+        Releases.listCurrentMembers(directory.listMembers()).stream()
             .filter(member -> !member.hasRole(Role.VOTER))
             .filter(
                 member ->

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Release;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.Invitation;
@@ -76,7 +77,7 @@ public final class NetworkJoiner {
                           seenVersions,
                           _ -> CompletableFuture.completedFuture(true))
                       .sendChange(
-                          new ChangeCommand.Join(invitation.secret(), address),
+                          new ChangeCommand.Join(invitation.secret(), address, Release.NUMBER),
                           Deadline.afterMillis(TIMEOUT_MILLIS)));
       if (isFirstJoin) {
         new ReceiptSaltFile(stateDirectory).createSalt();

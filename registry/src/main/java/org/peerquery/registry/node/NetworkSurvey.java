@@ -1,10 +1,12 @@
 package org.peerquery.registry.node;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.RegistryProto;
@@ -37,6 +39,8 @@ final class NetworkSurvey {
   private final VoterReceipts voterReceipts;
   private final MemberRotation announcementRotation = new MemberRotation();
   private final MemberRotation receiptRotation = new MemberRotation();
+  private final AtomicReference<Map<String, Integer>> releaseNumbersByMember =
+      new AtomicReference<>(Map.of());
   private @Nullable CompletableFuture<NetworkStatus> runningRead;
   private volatile @Nullable NetworkStatus lastStatus;
   private volatile Deadline nextRefresh = Deadline.afterMillis(0);
@@ -62,6 +66,24 @@ final class NetworkSurvey {
       sendReceipt(readStatus());
       announceAddress();
     }
+  }
+
+  /** Returns the last survey's release numbers by member, or none if a call has returned them. */
+  Map<String, Integer> takeReleaseNumbers() {
+    return releaseNumbersByMember.getAndSet(Map.of());
+  }
+
+  /** A voter's number counts only from its own reply. */
+  private Map<String, Integer> listReleaseNumbers(Map<String, RegistryProto.SurveyReply> replies) {
+    Map<String, Integer> numbersByMember = new HashMap<>();
+    for (Member member : directory.listMembers()) {
+      ContactLog.Contact contact = contacts.findContact(member.name());
+      if (contact != null && !member.hasRole(Role.VOTER)) {
+        contact.releaseNumber().ifPresent(number -> numbersByMember.put(member.name(), number));
+      }
+    }
+    replies.forEach((voter, reply) -> numbersByMember.put(voter, reply.getReleaseNumber()));
+    return numbersByMember;
   }
 
   /**
@@ -148,6 +170,7 @@ final class NetworkSurvey {
                 .map(member -> describeMember(member, replies, newest))
                 .toList());
     lastStatus = status;
+    releaseNumbersByMember.set(listReleaseNumbers(replies));
     nextRefresh = Deadline.afterMillis(REFRESH_INTERVAL_MILLIS);
     return status;
   }

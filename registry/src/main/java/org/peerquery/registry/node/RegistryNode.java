@@ -168,11 +168,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
             () -> {
               RoleKeeper keeper =
                   new RoleKeeper(transport.getLocalName(), directory, quorumReader, sender);
+              ReleaseRecorder recorder = new ReleaseRecorder(directory, sender);
               return () -> {
                 requestReceipts();
                 revocationCopier.startCopies();
                 survey.refreshIfDue();
-                keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
+                boolean isLeader = getStatus().voterState() == RegistryStatus.VoterState.LEADER;
+                if (isLeader) {
+                  recorder.recordReleases(survey.takeReleaseNumbers());
+                }
+                keeper.adjustRoles(isLeader);
               };
             });
     markStore =

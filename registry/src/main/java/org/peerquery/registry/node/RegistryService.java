@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Release;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -209,6 +210,7 @@ final class RegistryService implements AutoCloseable {
         RegistryProto.SurveyReply.newBuilder()
             .setStatus(getStatus().toProto())
             .setIsLeader(describeVoter(0).voterState() == RegistryStatus.VoterState.LEADER)
+            .setReleaseNumber(Release.NUMBER)
             .addAllContacts(getContacts().encodeContacts());
     watches
         .getProblemIndex()

@@ -17,6 +17,7 @@ import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,7 +162,7 @@ final class RoleKeeper {
    * Omits those that would fail together with their only gateway.
    */
   private List<String> listCandidates(Directory directory, Role role) {
-    return directory.members().stream()
+    return Releases.listCurrentMembers(directory.members()).stream()
         .filter(member -> member.isEligible(role) && !member.hasRole(role))
         .filter(member -> member.address().gateways().size() != 1)
         .sorted(

@@ -138,6 +138,7 @@ final class Watcher implements AutoCloseable {
             .setVersion(Long.MAX_VALUE)
             .setKnownProblems(problems)
             .setRelease(Release.VERSION)
+            .setReleaseNumber(Release.NUMBER)
             .setLacksSnapshot(lacksSnapshot.getAsBoolean())
             .setSeen(seenVersions.getStamp().toProto())
             .setOwnVersion(ownVersion)

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -85,7 +86,10 @@ final class Watches {
     contacts.recordContact(
         watch.sender,
         new ContactLog.Contact(
-            System.nanoTime(), watch.known.getRelease(), watch.known.getLacksSnapshot()));
+            System.nanoTime(),
+            watch.known.getRelease(),
+            OptionalInt.of(watch.known.getReleaseNumber()),
+            watch.known.getLacksSnapshot()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
     watches.add(watch);
     var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));

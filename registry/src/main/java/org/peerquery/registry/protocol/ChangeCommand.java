@@ -89,7 +89,7 @@ public sealed interface ChangeCommand {
 
   record RevokeInvitation(String id) implements ChangeCommand {}
 
-  record Join(String secret, Address address) implements ChangeCommand {
+  record Join(String secret, Address address, int releaseNumber) implements ChangeCommand {
     @Override
     public String toString() {
       return "Join[address=" + address + "]";
@@ -113,6 +113,8 @@ public sealed interface ChangeCommand {
       implements ChangeCommand {}
 
   record ApproveRole(String peer, Role role) implements ChangeCommand {}
+
+  record RecordReleases(Map<String, Integer> numbersByMember) implements ChangeCommand {}
 
   record PublishOffer(Offer offer) implements ChangeCommand {}
 }

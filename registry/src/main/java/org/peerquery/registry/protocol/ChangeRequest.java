@@ -145,6 +145,7 @@ public record ChangeRequest(
           request
               .getJoinBuilder()
               .setSecret(join.secret())
+              .setReleaseNumber(join.releaseNumber())
               .setHost(join.address().host())
               .setPort(join.address().port())
               .addAllGateways(join.address().gateways());
@@ -155,6 +156,8 @@ public record ChangeRequest(
               .setMinVoterCount(remove.minVoterCount())
               .setKeepsMappings(remove.mode() == RemovalMode.KEEP)
               .setRefusesCut(remove.mode() == RemovalMode.DELETE_UNLESS_NEEDED);
+      case ChangeCommand.RecordReleases record ->
+          request.getRecordReleasesBuilder().putAllNumbersByMember(record.numbersByMember());
       case ChangeCommand.PublishOffer publish -> request.setPublishOffer(publish.offer().toProto());
       case ChangeCommand.ApproveRole approve ->
           request
@@ -245,7 +248,9 @@ public record ChangeRequest(
       case JOIN -> {
         var join = request.getJoin();
         yield new ChangeCommand.Join(
-            join.getSecret(), new Address(join.getHost(), join.getPort(), join.getGatewaysList()));
+            join.getSecret(),
+            new Address(join.getHost(), join.getPort(), join.getGatewaysList()),
+            join.getReleaseNumber());
       }
       case REMOVE_MEMBER -> {
         var remove = request.getRemoveMember();
@@ -270,6 +275,8 @@ public record ChangeRequest(
           new ChangeCommand.ApproveRole(
               request.getApproveRole().getPeer(),
               Member.ROLES.decodeConstant(request.getApproveRole().getRole()));
+      case RECORD_RELEASES ->
+          new ChangeCommand.RecordReleases(request.getRecordReleases().getNumbersByMemberMap());
       case PUBLISH_OFFER ->
           new ChangeCommand.PublishOffer(Offer.fromProto(request.getPublishOffer()));
       case COMMAND_NOT_SET -> throw Messages.createUnknownError("registry command");

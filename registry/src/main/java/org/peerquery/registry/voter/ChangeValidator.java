@@ -235,6 +235,8 @@ final class ChangeValidator {
           RoleValidator.validateApproval(state, author, approve);
       case ChangeCommand.PublishOffer publish ->
           RoleValidator.validateOffer(author, publish.offer());
+      case ChangeCommand.RecordReleases record ->
+          ReleaseValidator.validateNumbers(state, author, record.numbersByMember());
       case ChangeCommand.Join _ -> throw new IllegalStateException("a join needs no membership");
     };
   }

@@ -78,6 +78,7 @@ public final class InitialLog {
                           member.roles(),
                           member.fingerprint())
                       .replaceMirrorCapacity(member.mirrorCapacityBytes())
+                      .replaceReleaseNumber(member.releaseNumber())
                       .replaceOffer(member.offer()))));
       if (layouts.containsKey(name)) {
         revisions.add(

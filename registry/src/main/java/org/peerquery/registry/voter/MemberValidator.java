@@ -164,7 +164,12 @@ final class MemberValidator {
       checkNameFree(state, sender);
     }
     List<Change> changes = deleteInvitationsOf(state, sender);
-    Member joined = createMember(state, sender, join.address(), Set.of(), fingerprint);
+    Member joined =
+        createMember(state, sender, join.address(), Set.of(), fingerprint)
+            .replaceReleaseNumber(ReleaseValidator.getStorableNumber(state, join.releaseNumber()));
+    if (existing != null && existing.hasRole(Role.VOTER)) {
+      ReleaseValidator.checkMinimumRelease(state, joined, "a voter");
+    }
     changes.add(
         new Change.MemberChange(
             sender,
@@ -238,7 +243,7 @@ final class MemberValidator {
       RegistryState state, String name, Address address, Set<Role> roles, String fingerprint) {
     NameCheck.checkName("peer", name);
     AddressValidator.checkAddress(state, name, address);
-    return new Member(name, address, roles, fingerprint, 0, Offer.NONE, Set.of());
+    return new Member(name, address, roles, fingerprint, 0, Offer.NONE, Set.of(), 0);
   }
 
   static Proposal proposeMember(Member saved, Member proposed) {

@@ -56,6 +56,9 @@ final class RoleValidator {
     if (set.role() == Role.VOTER && !set.granted()) {
       MemberValidator.checkNotLastVoter(state, member);
     }
+    if (set.granted() && !member.hasRole(set.role())) {
+      ReleaseValidator.checkMinimumRelease(state, member, "a " + set.role().getWireName());
+    }
     Member changed = replaceRole(member, set.role(), set.granted());
     // An approval ends where it would let the network undo an administrator's change.
     boolean keepsApproval =
