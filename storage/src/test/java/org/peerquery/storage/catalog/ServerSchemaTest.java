@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Column;
+import org.peerquery.model.Table;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.config.PeerConfig;
@@ -96,7 +97,7 @@ class ServerSchemaTest {
           """
           CREATE TABLE child (name VARCHAR(9), code %1$s); CREATE TABLE parent (name VARCHAR(9), code %1$s);
           CREATE INDEX child_code ON child (code); CREATE INDEX parent_code ON parent (code);
-          INSERT INTO child VALUES ('a', 'sta'); INSERT INTO parent VALUES ('p', 'sta'), ('q', 'StA'), ('r', 'other')
+          INSERT INTO child VALUES ('a', 'OTHER'); INSERT INTO parent VALUES ('p', 'sta'), ('q', 'StA'), ('r', 'other')
           """
               .formatted(type);
       Catalog catalog =
@@ -106,7 +107,13 @@ class ServerSchemaTest {
                   + "tables: all\nreferences: {child.code: parent.code}");
       assertThat(scanRows(catalog, 1))
           .containsExactlyInAnyOrder("[p, sta]", "[q, StA]", "[r, other]");
-      assertJoinedRows(catalog, "[a, p, sta]");
+      assertJoinedRows(catalog, "[a, r, other]");
+      server.executeSql("catalog" + (databaseCount - 1), "INSERT INTO child VALUES ('b', 'sta')");
+      assertThat(catalog.refreshLayout().tables())
+          .extracting(Table::name)
+          .containsExactly("parent");
+      assertThat(scanRows(catalog, 0))
+          .containsExactlyInAnyOrder("[p, sta]", "[q, StA]", "[r, other]");
     }
 
     @Test
