@@ -5,9 +5,21 @@ import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandNetwork.checkSuccess;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,11 +27,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.node.MemberDirectory;
+import org.peerquery.registry.state.DurableFiles;
+import org.peerquery.registry.state.RecordFile;
 
 /** Members whose record of personal tokens is restored from before a revocation. */
 class RestoredTokensTest {
+  /** A peer does not start without these. */
+  private static final Set<String> REQUIRED_FILES =
+      Set.of("identity.pem", "peer.properties", "query.token", "admin.token", "registry/members");
+
+  private static final String REFUSAL = "refused the token";
+
   private CommandNetwork network;
 
   @BeforeEach
@@ -69,14 +89,16 @@ class RestoredTokensTest {
     String revoked = createToken("gotha", "revoked");
     byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
     network.killPeer("bonn");
-    assertThat(checkSuccess(network.callPeer("gotha", "peer token revoke revoked")).err())
-        .contains("too few voters have stored that");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      CommandResult result = network.callPeer("gotha", "peer token revoke revoked");
+      assertThat(result.exitStatus()).isNotZero();
+      assertThat(result.err()).contains("the registry has not saved");
+      assertRefused("gotha", revoked);
+    }
     network.killPeer("gotha");
     network.startPeer("gotha");
     network.startPeer("bonn");
-    waitUntil(
-        "bonn has stored the revocation",
-        () -> Files.exists(network.resolveFile("bonn", "state/registry/revocations/gotha")));
+    waitUntil("bonn has saved the revocation", () -> hasSavedRevocation("bonn", "gotha"));
     restoreTokens("gotha", backup);
     network.waitUntilReady("gotha");
     assertThat(listMembers("gotha", revoked).err()).contains("token");
@@ -84,28 +106,112 @@ class RestoredTokensTest {
   }
 
   @Test
-  void soleVoterRepeatsARevocationUntilEachMemberHasIt() throws IOException {
-    network.createCatalog("jena");
-    checkSuccess(
-        network.createState(
-            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
-    String revoked = createToken("bonn", "revoked");
-    byte[] backup = Files.readAllBytes(resolveTokenFile("bonn"));
-    assertThat(checkSuccess(network.callPeer("bonn", "peer token revoke revoked")).err())
-        .contains("too few voters have stored that");
-    network.startPeer("jena");
+  void repeatedRevocationSucceedsOnceTheVoterIsBack() throws IOException {
+    createToken("gotha", "revoked");
+    network.killPeer("bonn");
+    assertThat(network.callPeer("gotha", "peer token revoke revoked").exitStatus()).isNotZero();
+    network.startPeer("bonn");
     waitUntil(
-        "jena has stored the revocation",
-        () -> Files.exists(network.resolveFile("jena", "state/registry/revocations/bonn")));
-    network.killPeer("gotha");
-    restoreTokens("bonn", backup);
-    waitUntil("bonn has read it", () -> network.readLog("bonn").contains("[revoked] stay revoked"));
-    network.waitUntilReady("bonn");
-    assertThat(listMembers("bonn", revoked).err()).contains("token");
+        "the revocation is acknowledged",
+        () -> network.callPeer("gotha", "peer token revoke Revoked").exitStatus() == 0);
+    assertThat(network.callPeer("gotha", "peer token revoke revoked").err())
+        .contains("no token named");
   }
 
   @Test
-  @ExpectedToFail("a restore cannot be told from a restart while the only holder is down")
+  void anyMixOfEarlierFilesRevivesNoToken() throws IOException {
+    List<Map<String, byte[]>> backups = new ArrayList<>(List.of(readState("gotha")));
+    List<String> revokedTokens = new ArrayList<>();
+    for (int round = 0; round < 6; round++) {
+      revokedTokens.add(createToken("gotha", "reader" + round));
+      backups.add(readState("gotha"));
+      checkSuccess(network.callPeer("gotha", "peer token revoke reader" + round));
+      backups.add(readState("gotha"));
+      network.killPeer("gotha");
+      Set<String> names = new TreeSet<>();
+      backups.forEach(backup -> names.addAll(backup.keySet()));
+      for (String name : names) {
+        // A generator for each file keeps the draws the same if a release adds a file.
+        Random fileRandom = new Random(new Random(name.hashCode() + round).nextLong());
+        byte[] content = backups.get(fileRandom.nextInt(backups.size())).get(name);
+        Path file = network.resolveFile("gotha", "state/" + name);
+        if (content != null && (REQUIRED_FILES.contains(name) || fileRandom.nextInt(4) > 0)) {
+          Files.write(file, content);
+        } else {
+          Files.deleteIfExists(file);
+        }
+      }
+      network.startPeer("gotha");
+      waitUntil(
+          "gotha refuses each revoked token, and has never accepted one",
+          () ->
+              revokedTokens.stream()
+                  .map(token -> listMembers("gotha", token))
+                  .map(result -> assertFailure(result).err())
+                  .toList()
+                  .stream()
+                  .allMatch(error -> error.contains(REFUSAL)));
+      network.waitUntilReady("gotha");
+    }
+  }
+
+  @Test
+  void recoveryOfARestoredSoleVoterRevivesNoToken() throws IOException {
+    String kept = createToken("bonn", "kept");
+    String revoked = createToken("bonn", "revoked");
+    Map<String, byte[]> backup = readState("bonn");
+    checkSuccess(network.callPeer("bonn", "peer token revoke revoked"));
+    waitUntil("gotha has a backup", () -> Files.exists(resolveBackupFile("gotha", "bonn")));
+    network.killPeer("bonn");
+    for (String name : readState("bonn").keySet()) {
+      Files.delete(network.resolveFile("bonn", "state/" + name));
+    }
+    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+      Files.write(network.resolveFile("bonn", "state/" + file.getKey()), file.getValue());
+    }
+    checkSuccess(
+        CommandNetwork.runWords(
+            "peer recover --accept-data-loss --state", network.resolveFile("bonn", "state")));
+    network.startPeer("bonn");
+
+    waitUntil("bonn accepts tokens", () -> listMembers("bonn", kept).exitStatus() == 0);
+    assertRefused("bonn", revoked);
+    waitUntil("the log has it again", () -> hasSavedRevocation("bonn", "bonn"));
+  }
+
+  /** The release before the log held revocations left them only in these two kinds of file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storedRevocationOfThePreviousReleaseReachesTheLog(boolean isAtOwner) throws Exception {
+    String revoked = createToken("gotha", "revoked");
+    byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
+    byte[] digest =
+        MessageDigest.getInstance("SHA-256").digest(revoked.getBytes(StandardCharsets.UTF_8));
+    String holder = isAtOwner ? "gotha" : "bonn";
+    Path file =
+        isAtOwner
+            ? network.resolveFile("gotha", "state/revoked-tokens")
+            : resolveBackupFile("bonn", "gotha");
+    network.killPeer(holder);
+    DurableFiles.replaceFile(
+        file,
+        isAtOwner
+            ? (HexFormat.of().formatHex(digest, 0, 8) + "\n").getBytes(StandardCharsets.UTF_8)
+            : RecordFile.encodeFile(
+                List.of(
+                    RegistryProto.TokenRevocations.newBuilder()
+                        .addTokenIds(ByteBuffer.wrap(digest).getLong())
+                        .build()
+                        .toByteArray())));
+    network.startPeer(holder);
+    waitUntil("bonn has saved the revocation", () -> hasSavedRevocation("bonn", "gotha"));
+    Files.delete(file);
+    restoreTokens("gotha", backup);
+    network.waitUntilReady("gotha");
+    assertRefused("gotha", revoked);
+  }
+
+  @Test
   void soleVoterRevivesNoTokenWhileTheHolderOfItsRevocationIsDown() throws IOException {
     network.createCatalog("jena");
     checkSuccess(
@@ -137,9 +243,6 @@ class RestoredTokensTest {
     network.startPeer("gotha");
     network.waitUntilReady("gotha");
     checkSuccess(network.callPeer("gotha", "peer token revoke revoked"));
-    waitUntil(
-        "the voters have stored the revocation",
-        () -> Stream.of("jena", "halle", "weimar").allMatch(this::holdsRevocations));
     network.killPeer("gotha");
     Files.write(memberFile, memberBackup);
     restoreTokens("gotha", backup);
@@ -149,15 +252,13 @@ class RestoredTokensTest {
   }
 
   @Test
-  void newVoterCopiesTheRevocationsOfAMemberThatIsDown() throws IOException {
+  void voterChangeJustAfterARevocationRevivesNoToken() throws IOException {
+    startMember("jena");
     String revoked = createToken("gotha", "revoked");
     byte[] backup = Files.readAllBytes(resolveTokenFile("gotha"));
     checkSuccess(network.callPeer("gotha", "peer token revoke revoked"));
-    waitUntil("bonn has stored the revocation", () -> holdsRevocations("bonn"));
     network.killPeer("gotha");
-    startMember("jena");
     checkSuccess(network.callPeer("bonn", "peer replace-voter bonn jena"));
-    waitUntil("jena has copied the revocation", () -> holdsRevocations("jena"));
     waitUntil(
         "jena saves changes as the sole voter",
         () -> network.callPeer("jena", "peer role grant relay jena").exitStatus() == 0);
@@ -180,8 +281,44 @@ class RestoredTokensTest {
     network.waitUntilReady(peer);
   }
 
-  private boolean holdsRevocations(String peer) {
-    return Files.exists(network.resolveFile(peer, "state/registry/revocations/gotha"));
+  private boolean hasSavedRevocation(String voter, String owner) throws IOException {
+    return Files.readString(
+            network.resolveFile(voter, "state/registry/raft.log"), StandardCharsets.ISO_8859_1)
+        .contains("revoked-tokens/" + owner);
+  }
+
+  private Path resolveBackupFile(String holder, String owner) {
+    return network.resolveFile(holder, "state/registry/revocations/" + owner);
+  }
+
+  /** Returns the files of the state directory by their relative path. */
+  private Map<String, byte[]> readState(String peer) throws IOException {
+    Path stateDirectory = network.resolveFile(peer, "state");
+    Map<String, byte[]> contentByName = new HashMap<>();
+    waitUntil(
+        "no file of " + peer + " is replaced during the copy",
+        () -> {
+          contentByName.clear();
+          try (Stream<Path> files = Files.walk(stateDirectory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+              contentByName.put(
+                  stateDirectory.relativize(file).toString(), Files.readAllBytes(file));
+            }
+            return true;
+          } catch (NoSuchFileException | UncheckedIOException temporaryFileRenamed) {
+            return false;
+          }
+        });
+    return contentByName;
+  }
+
+  private void assertRefused(String peer, String token) {
+    assertThat(assertFailure(listMembers(peer, token)).err()).contains(REFUSAL);
+  }
+
+  private static CommandResult assertFailure(CommandResult result) {
+    assertThat(result.exitStatus()).as(result.out()).isNotZero();
+    return result;
   }
 
   private String createToken(String peer, String name) throws IOException {

@@ -16,12 +16,9 @@ import org.peerquery.server.http.Routes;
 
 /** The endpoints that create, list and revoke {@link PersonalTokens}. */
 final class TokenRoutes {
-  private static final String UNSTORED_WARNING =
-      "the token is refused from now on, but too few voters have stored that (at a sole voter: not all members); this peer keeps sending it, and until then a restore from a backup revives the token";
-
   private TokenRoutes() {}
 
-  static void addRoutes(Routes routes, PersonalTokens tokens, RevocationKeeper revocations) {
+  static void addRoutes(Routes routes, PersonalTokens tokens, RevocationPublisher revocations) {
     routes.addBlockingRoute("GET", "/v1/tokens", Access.ADMIN, call -> listTokens(tokens));
     LocalFence fence = new LocalFence();
     routes.addFencedRoute(
@@ -35,15 +32,16 @@ final class TokenRoutes {
         fence,
         call -> {
           String name = call.getPathParameter("name");
-          List<String> warnings =
-              revocations.revokeToken(name) ? List.of() : List.of(UNSTORED_WARNING);
-          return CompletableFuture.completedFuture(
-              ApiResponse.ofFields(
-                  200,
-                  json -> {
-                    json.writeStringField("name", name);
-                    writeStrings(json, "warnings", warnings);
-                  }));
+          return revocations
+              .revokeToken(name)
+              .thenApply(
+                  _ ->
+                      ApiResponse.ofFields(
+                          200,
+                          json -> {
+                            json.writeStringField("name", name);
+                            writeStrings(json, "warnings", List.of());
+                          }));
         });
   }
 

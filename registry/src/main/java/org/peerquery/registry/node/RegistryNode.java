@@ -77,8 +77,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final VoterDuties voterDuties;
   private final NetworkSurvey survey;
   private final VoterReceipts voterReceipts;
-  private final RevocationStore revocationStore;
-  private final RevocationCopier revocationCopier;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
@@ -156,12 +154,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
     transport.registerRequestHandler(
         Protocol.RECEIPTS,
         _ -> CompletableFuture.completedFuture(voterReceipts.encodeReply(service.signReceipt())));
-    revocationStore = new RevocationStore(directory.getStateDirectory());
-    transport.registerRequestHandler(Protocol.REVOCATIONS, revocationStore::handleRequest);
-    transport.registerRequestHandler(
-        Protocol.REVOCATION_PAGE,
-        request -> revocationStore.handlePageRequest(request, directory.listMembers()));
-    revocationCopier = new RevocationCopier(transport, directory, revocationStore);
     survey = new NetworkSurvey(transport, directory, service.getContacts(), voterReceipts);
     voterDuties =
         new VoterDuties(
@@ -171,7 +163,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
               ReleaseRecorder recorder = new ReleaseRecorder(directory, sender);
               return () -> {
                 requestReceipts();
-                revocationCopier.startCopies();
                 survey.refreshIfDue();
                 boolean isLeader = getStatus().voterState() == RegistryStatus.VoterState.LEADER;
                 if (isLeader) {
@@ -208,7 +199,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
     changePool.shutdownNow();
     service.close();
     markStore.close();
-    revocationStore.close();
     receiptPool.shutdownNow();
     receiptPool.close();
     directoryFollower.close();
@@ -490,6 +480,17 @@ public final class RegistryNode implements Registry, AutoCloseable {
     watcher.setSnapshotCheck(lacksSnapshot);
   }
 
+  /** Completes with the ids of all acknowledged revocations of {@code owner}'s personal tokens. */
+  public CompletableFuture<Set<Long>> readRevokedTokens(String owner, Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> reads.readRevokedTokens(owner, deadline));
+  }
+
+  /** Adds {@code ids} to the revoked personal tokens of {@code owner}. */
+  public CompletableFuture<SavedChange> revokeTokens(
+      String owner, List<Long> ids, Deadline deadline) {
+    return submitChange(new ChangeCommand.RevokeTokens(owner, ids), deadline);
+  }
+
   /** Returns whether the voters no longer accept this peer's key. */
   public boolean isLockedOut() {
     return watcher.isLockedOut();
@@ -549,7 +550,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
     }
     // A new voter asks at once, since the one that it replaces may stop within a second.
     requestReceipts();
-    revocationCopier.startCopies();
     service.applyVoterRole();
     voterDuties.setEnabled(directory.hasRole(transport.getLocalName(), Role.VOTER));
   }

@@ -3,11 +3,15 @@ package org.peerquery.registry.node;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -26,6 +30,7 @@ import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.registry.state.RevokedTokens;
 import org.peerquery.transport.MessageType;
 import org.peerquery.transport.Transport;
 
@@ -136,6 +141,30 @@ final class RemoteReads {
         throw QuorumReader.createUnconfirmedError();
       }
       Tasks.sleepMillis(RETRY_MILLIS);
+    }
+  }
+
+  /** Returns the ids of the revoked personal tokens of {@code owner}, at a confirmed version. */
+  Set<Long> readRevokedTokens(String owner, Deadline deadline) {
+    QuorumReader.Reply confirmed = Tasks.awaitResult(confirmer.confirmStatus(deadline));
+    Set<Long> ids = new LinkedHashSet<>();
+    // The number of pages is unknown, so each round trip asks for as many as it has read.
+    for (int start = 0, end = 2; ; start = end, end *= 2) {
+      List<CompletableFuture<byte[]>> replies =
+          IntStream.range(start, end)
+              .mapToObj(pageIndex -> RevokedTokens.createKey(owner, pageIndex))
+              .map(key -> StateReads.encodeHistoryRequest(key, confirmed.status().version(), 1))
+              .map(
+                  request ->
+                      transport.sendRequest(confirmed.voter(), Protocol.HISTORY, request, deadline))
+              .toList();
+      for (CompletableFuture<byte[]> reply : replies) {
+        List<Revision> history = StateReads.decodeHistory(Tasks.awaitResult(reply));
+        if (history.isEmpty()) {
+          return ids;
+        }
+        ids.addAll(RevokedTokens.decodePage(history.getLast().change()));
+      }
     }
   }
 

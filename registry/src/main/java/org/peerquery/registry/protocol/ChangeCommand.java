@@ -13,6 +13,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.RevokedTokens;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
@@ -35,6 +36,7 @@ public sealed interface ChangeCommand {
       case RemoveMember remove -> createKeys(Change.Kind.MEMBER, Stream.of(remove.peer()));
       case SetRole set -> createKeys(Change.Kind.MEMBER, Stream.of(set.peer()));
       case ApproveRole approve -> createKeys(Change.Kind.MEMBER, Stream.of(approve.peer()));
+      case RevokeTokens revoke -> List.of(RevokedTokens.createKey(revoke.owner(), 0));
       default -> createKeys(Change.Kind.MEMBER, Stream.of(sender));
     };
   }
@@ -88,6 +90,8 @@ public sealed interface ChangeCommand {
   record Invite(String peer, String secretDigest, boolean replacesKey) implements ChangeCommand {}
 
   record RevokeInvitation(String id) implements ChangeCommand {}
+
+  record RevokeTokens(String owner, List<Long> ids) implements ChangeCommand {}
 
   record Join(String secret, Address address, int releaseNumber) implements ChangeCommand {
     @Override

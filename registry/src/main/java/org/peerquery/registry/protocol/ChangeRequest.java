@@ -141,6 +141,8 @@ public record ChangeRequest(
               .setReplacesKey(invite.replacesKey());
       case ChangeCommand.RevokeInvitation revoke ->
           request.getRevokeInvitationBuilder().setId(revoke.id());
+      case ChangeCommand.RevokeTokens revoke ->
+          request.getRevokeTokensBuilder().setOwner(revoke.owner()).addAllTokenIds(revoke.ids());
       case ChangeCommand.Join join ->
           request
               .getJoinBuilder()
@@ -245,6 +247,9 @@ public record ChangeRequest(
       }
       case REVOKE_INVITATION ->
           new ChangeCommand.RevokeInvitation(request.getRevokeInvitation().getId());
+      case REVOKE_TOKENS ->
+          new ChangeCommand.RevokeTokens(
+              request.getRevokeTokens().getOwner(), request.getRevokeTokens().getTokenIdsList());
       case JOIN -> {
         var join = request.getJoin();
         yield new ChangeCommand.Join(

@@ -56,15 +56,13 @@ public final class Protocol {
   /** A voter answers with a receipt of its own, and those that it holds from other voters. */
   public static final MessageType RECEIPTS = new MessageType(37, "registry_receipts", true);
 
-  /** Any member adds to the revoked personal tokens that it holds for the sender. */
+  /** Any member answers with its backup of the sender's revoked personal tokens. */
   public static final MessageType REVOCATIONS = new MessageType(38, "registry_revocations", true);
 
   /** Any member tells a refused process whether the voters confirm its removal. */
   public static final MessageType REMOVAL = new MessageType(39, "registry_removal", true);
 
-  /** Any member answers with a page of the revoked personal tokens that it holds for others. */
-  public static final MessageType REVOCATION_PAGE =
-      new MessageType(40, "registry_revocation_page", true);
+  // Code 40 is reserved: released peers send it as registry_revocation_page.
 
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;

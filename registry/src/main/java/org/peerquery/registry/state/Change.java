@@ -89,7 +89,8 @@ public sealed interface Change {
   /**
    * Makes {@code mapping} count as broken, since a layout change let it close a refused cycle.
    *
-   * @param isAdvisory whether it instead records broken rules, for a target that holds no graph
+   * @param isAdvisory whether it instead records broken rules, for a target that holds no graph, or
+   *     is a page of {@link RevokedTokens}
    */
   record SuspensionChange(String mapping, @Nullable String problem, boolean isAdvisory)
       implements Change {

@@ -154,7 +154,7 @@ final class ChangeValidator {
         && draft.getDirectory().version() == state.getDirectory().version()) {
       throw new PeerQueryException(
           ErrorCode.TOO_LARGE,
-          "the mappings, layout and invitations of peer '"
+          "the mappings, layout, invitations and revoked tokens of peer '"
               + author
               + "' would exceed its quota of "
               + MAX_MEMBER_BYTES
@@ -226,6 +226,8 @@ final class ChangeValidator {
           MemberValidator.validateInvite(state, author, invite, nowMillis);
       case ChangeCommand.RevokeInvitation revoke ->
           MemberValidator.validateRevocation(state, author, revoke.id());
+      case ChangeCommand.RevokeTokens revoke ->
+          RevocationValidator.validateRevocation(state, author, revoke);
       case ChangeCommand.RemoveMember remove -> {
         RoleValidator.checkRemainingVoters(state, remove);
         yield MemberValidator.validateRemove(state, author, remove.peer(), remove.mode());

@@ -18,17 +18,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.TextFiles;
+import org.peerquery.registry.state.RevokedTokens;
 import org.peerquery.security.Secrets;
 
 /**
  * The named query tokens of one peer. Only their digests are stored, and a change takes effect once
  * it is on disk. A token has 192 random bits, so its digest needs no salt. Thread-safe.
  *
- * <p>A second file lists the ids of the revoked tokens, so that other members can store them too.
- * An id is the first 64 bits of the digest.
+ * <p>A second file lists the ids of the revoked tokens, so that the registry can save them. An id
+ * is the first 64 bits of the digest.
  */
 public final class PersonalTokens implements Authenticator {
   private static final int MAX_TOKEN_COUNT = 50_000;
@@ -47,7 +49,7 @@ public final class PersonalTokens implements Authenticator {
 
   private final Path revocationFile;
   private final Set<Long> revokedIds = new LinkedHashSet<>();
-  private volatile boolean isSuspended;
+  private volatile @Nullable String suspensionCause;
 
   public PersonalTokens(Path file) {
     this.file = file;
@@ -64,20 +66,25 @@ public final class PersonalTokens implements Authenticator {
 
   @Override
   public Client authenticateToken(String token) {
-    // The flag is read first, since the revocations are applied before it is cleared.
-    boolean wasSuspended = isSuspended;
+    // The cause is read first, since the revocations are applied before it is cleared.
+    String cause = suspensionCause;
     Holder holder = holdersByDigest.get(computeDigest(token));
-    if (holder != null && wasSuspended) {
+    if (holder != null && cause != null) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
-          "this peer has just started, and accepts personal tokens once a majority of the voters has reported the revoked ones; retry later");
+          "this peer has just started, and accepts personal tokens once a majority of the voters has reported the revoked ones; retry later. Cause: "
+              + cause);
     }
     return holder == null ? Client.ANONYMOUS : holder.client();
   }
 
-  /** While suspended, a stored token gets {@link ErrorCode#UNAVAILABLE}. */
-  public void setSuspended(boolean suspended) {
-    isSuspended = suspended;
+  /** Until {@link #resumeTokens}, a stored token gets {@link ErrorCode#UNAVAILABLE}. */
+  public void suspendTokens(String cause) {
+    suspensionCause = cause;
+  }
+
+  public void resumeTokens() {
+    suspensionCause = null;
   }
 
   /** Returns the ids of the revoked tokens, oldest first. */
@@ -125,6 +132,13 @@ public final class PersonalTokens implements Authenticator {
           ErrorCode.TOO_LARGE,
           "this peer has reached the limit of " + MAX_TOKEN_COUNT + " tokens; revoke unused ones");
     }
+    if (holdersByDigest.size() + revokedIds.size() >= RevokedTokens.MAX_ID_COUNT) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "this peer has created "
+              + RevokedTokens.MAX_ID_COUNT
+              + " tokens, including revoked ones, and the registry could not save the revocation of another");
+    }
     String token = Secrets.generateToken();
     Map<String, Holder> changed = new HashMap<>(holdersByDigest);
     changed.put(
@@ -134,17 +148,17 @@ public final class PersonalTokens implements Authenticator {
     return token;
   }
 
-  public synchronized void revokeToken(String name) {
+  /** Returns whether {@code name} had a token. */
+  public synchronized boolean revokeToken(String name) {
     Map<String, Holder> changed = new HashMap<>(holdersByDigest);
     if (!changed.values().removeIf(holder -> holder.name().equalsIgnoreCase(name))) {
-      throw new PeerQueryException(
-          ErrorCode.NOT_FOUND,
-          "there is no token named '" + name + "'; 'peerquery peer token list' prints the names");
+      return false;
     }
     holdersByDigest.keySet().stream()
         .filter(digest -> !changed.containsKey(digest))
         .forEach(digest -> revokedIds.add(computeId(digest)));
     saveHolders(changed);
+    return true;
   }
 
   private void saveHolders(Map<String, Holder> changed) {

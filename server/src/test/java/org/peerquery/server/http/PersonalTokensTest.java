@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.registry.state.RevokedTokens;
 
 class PersonalTokensTest {
   private final Path file;
@@ -51,7 +54,20 @@ class PersonalTokensTest {
     tokens.createToken("reader");
     assertThatThrownBy(() -> tokens.createToken("Reader")).hasMessageContaining("exists");
     assertThatThrownBy(() -> tokens.createToken("a\tb")).hasMessageContaining("ASCII");
-    assertThatThrownBy(() -> tokens.revokeToken("other")).hasMessageContaining("no token named");
+    assertThat(tokens.revokeToken("other")).isFalse();
+  }
+
+  @Test
+  void createsNoTokenWhoseRevocationWouldExceedTheLimit() throws IOException {
+    Files.write(
+        file.resolveSibling("revoked-tokens"),
+        LongStream.range(1, RevokedTokens.MAX_ID_COUNT)
+            .mapToObj(HexFormat.of()::toHexDigits)
+            .toList());
+    PersonalTokens loaded = new PersonalTokens(file);
+    loaded.createToken("last");
+    assertThatThrownBy(() -> loaded.createToken("other")).hasMessageContaining("131072 tokens");
+    assertThat(loaded.revokeToken("last")).isTrue();
   }
 
   @Test
