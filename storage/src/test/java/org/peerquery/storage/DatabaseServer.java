@@ -113,9 +113,31 @@ public final class DatabaseServer implements AutoCloseable {
                 : "?user=root&allowMultiQueries=true&sslMode=disable"));
   }
 
-  /** Connects with the account that peers use. Requires MariaDB. */
+  /** Connects with the account that peers use. Requires MariaDB or MySQL. */
   Connection openReaderConnection(String database) throws SQLException {
-    return DriverManager.getConnection(getUrl(database) + "?sslMode=disable", READER, PASSWORD);
+    return DriverManager.getConnection(
+        getUrl(database).replace("jdbc:mysql:", "jdbc:mariadb:")
+            + "?sslMode=disable&allowPublicKeyRetrieval=true",
+        READER,
+        PASSWORD);
+  }
+
+  /** Returns the parameters with which libpq connects with the account that peers use. */
+  String formatReaderConnectionInfo(String database) {
+    return "host=127.0.0.1 port=%d dbname=%s user=%s password='%s'"
+        .formatted(port, database, READER, PASSWORD);
+  }
+
+  /** A standby without a primary serves the data that it has. */
+  void restartPostgres(boolean isStandby) throws IOException, InterruptedException {
+    stopProcess();
+    Path signalFile = Path.of(getDataPath(), "standby.signal");
+    if (isStandby) {
+      Files.createFile(signalFile);
+    } else {
+      Files.deleteIfExists(signalFile);
+    }
+    startProcess();
   }
 
   int getPort() {

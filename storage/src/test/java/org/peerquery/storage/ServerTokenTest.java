@@ -227,6 +227,7 @@ class ServerTokenTest extends ServerEngineFixture {
               CREATE TABLE partitioned (n INTEGER) PARTITION BY LIST (n);
               CREATE UNLOGGED TABLE unlogged_part PARTITION OF partitioned DEFAULT;
               CREATE TABLE embargoed (n INTEGER); ALTER TABLE embargoed ENABLE ROW LEVEL SECURITY;
+              CREATE POLICY released ON embargoed USING (n < extract(year FROM now()));
               CREATE MATERIALIZED VIEW stable_materialized AS SELECT 1 AS n;
               CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
               CREATE FOREIGN TABLE exported (n INTEGER) SERVER files OPTIONS (filename '/dev/null');

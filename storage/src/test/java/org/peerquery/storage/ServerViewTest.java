@@ -18,11 +18,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
@@ -30,22 +30,12 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
-import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** A view has the rows that its definition gives on the server, under any condition. */
 class ServerViewTest extends ServerEngineFixture {
-  private static final String SEASONAL_TIME_ZONE_SQL =
-      """
-      REPLACE INTO mysql.time_zone VALUES (1, 'N'); REPLACE INTO mysql.time_zone_name VALUES ('Seasonal', 1);
-      REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST');
-      REPLACE INTO mysql.time_zone_transition VALUES (1, 1679792400, 1), (1, 1698541200, 0);
-      SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00';
-      """;
-  private static final String COMPUTED_TIMESTAMP_SQL =
-      "SELECT coalesce(taken, taken) AS taken, taken AS day FROM t";
   private static final String ZONE_OFFSET_VIEW =
       "tables: []\nviews:\n  v: SELECT extract(timezone_hour FROM now()) AS offset_hours";
 
@@ -410,6 +400,69 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
+  void invisibleColumnIsPublishedOnlyAsPartOfAKey() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "invisible_columns",
+            """
+            CREATE TABLE map (nr INT INVISIBLE AUTO_INCREMENT PRIMARY KEY, title TEXT, price INT INVISIBLE, code VARBINARY(2) INVISIBLE UNIQUE);
+            CREATE TABLE sheet (label TEXT, map_nr INT INVISIBLE, map_code VARBINARY(2),
+              FOREIGN KEY (map_nr) REFERENCES map (nr), FOREIGN KEY (map_code) REFERENCES map (code));
+            INSERT INTO map (title, price, code) VALUES ('Town', 9, x'0a');
+            INSERT INTO sheet (label, map_nr, map_code) VALUES ('North', 1, x'0a')
+            """,
+            "tables: all");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[Town, 1, 0a]");
+    assertThat(SqliteFixture.scanRows(catalog, 1)).containsExactly("[North, 0a, 1]");
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).containsExactly(1);
+    assertThat(SqliteFixture.listColumns(catalog, Column::local))
+        .containsExactly("map.nr", "sheet.map_nr");
+  }
+
+  @Test
+  void generatedInvisibleKeyIsThePrimaryKeyAlthoughTheServerHidesIt() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    String hidingSql = "SET GLOBAL show_gipk_in_create_table_and_information_schema = ";
+    try {
+      Catalog catalog =
+          createCatalog(
+              "generated_key",
+              "SET sql_generate_invisible_primary_key = ON; CREATE TABLE map (title TEXT); INSERT INTO map VALUES ('Town');"
+                  + (hidingSql + "OFF"),
+              "tables: all");
+      assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[Town, 1]");
+      assertThat(catalog.getLayout().tables().getFirst().primaryKey()).containsExactly(1);
+      assertThat(SqliteFixture.listColumns(catalog, Column::local))
+          .containsExactly("map.my_row_id");
+    } finally {
+      server.executeSql("mysql", hidingSql + "ON");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INVISIBLE"})
+  void systemVersioningExtendsNoKey(String visibility) throws Exception {
+    assumeTrue(engine == Engine.MARIADB);
+    Catalog catalog =
+        createCatalog(
+            "versioned_" + visibility.length(),
+            """
+            CREATE TABLE deed (nr INT PRIMARY KEY, serial INT UNIQUE,
+              valid_from TIMESTAMP(6) GENERATED ALWAYS AS ROW START %1$s, valid_to TIMESTAMP(6) GENERATED ALWAYS AS ROW END %1$s,
+              PERIOD FOR SYSTEM_TIME (valid_from, valid_to)) WITH SYSTEM VERSIONING
+            """
+                .formatted(visibility),
+            "tables: all");
+    Table deed = catalog.getLayout().tables().getFirst();
+    assertThat(deed.columns()).hasSize(visibility.isEmpty() ? 4 : 2);
+    assertThat(deed.primaryKey()).containsExactly(0);
+    assertThat(SqliteFixture.listColumns(catalog, Column::local)).containsExactly("deed.nr");
+    assertThat(SqliteFixture.listColumns(catalog, Column::unique))
+        .containsExactly("deed.nr", "deed.serial");
+  }
+
+  @Test
   void vectorReadsAsNullInTablesAndViews() throws Exception {
     assumeTrue(engine == Engine.MYSQL);
     Catalog catalog =
@@ -419,125 +472,5 @@ class ServerViewTest extends ServerEngineFixture {
             "tables: all\nviews: {v: SELECT * FROM t}");
     assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[1, null]");
     assertThat(SqliteFixture.scanRows(catalog, 1)).containsExactly("[1, null]");
-  }
-
-  @Test
-  void timestampOfARepeatedLocalTimeIsNeverShifted() throws Exception {
-    assumeFalse(isPostgres());
-    assertThat(scanViewOfRepeatedTimes("repeated"))
-        .containsExactly(
-            "[2023-10-28 23:59:59, 2023-10-28]",
-            "[2023-10-29 00:30:00.5, 2023-10-29]",
-            "[2023-10-29 01:30:00, 2023-10-29]",
-            "[2023-10-29 02:00:00, 2023-10-29]");
-  }
-
-  @Test
-  void mySqlViewKeepsTheTimestampOfARepeatedLocalTime() throws Exception {
-    assumeTrue(engine == Engine.MYSQL);
-    assertThat(scanViewOfRepeatedTimes("ambiguous"))
-        .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
-  }
-
-  @Test
-  void renamedTimestampOfAnAliasedTableKeepsARepeatedLocalTime() throws Exception {
-    assumeFalse(isPostgres());
-    assertThat(
-            scanViewOfRepeatedTimes("aliased", "SELECT x.taken AS day, x.taken AS other FROM t x"))
-        .contains("[2023-10-29, 2023-10-29 00:30:00.5]", "[2023-10-29, 2023-10-29 01:30:00]");
-  }
-
-  @Test
-  void computedTimestampOfARepeatedLocalTimeIsNeverShifted() throws Exception {
-    assumeFalse(isPostgres());
-    assertThat(scanViewOfRepeatedTimes("never_shifted", "SELECT * FROM w"))
-        .containsExactly(
-            "[2023-10-28 23:59:59, 2023-10-28]",
-            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 00:30:00.5, 2023-10-29]",
-            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 01:30:00, 2023-10-29]",
-            "[2023-10-29 02:00:00, 2023-10-29]");
-  }
-
-  @Test
-  void mySqlViewKeepsAComputedTimestampOfARepeatedLocalTime() throws Exception {
-    assumeTrue(engine == Engine.MYSQL);
-    assertThat(scanViewOfRepeatedTimes("computed_time", COMPUTED_TIMESTAMP_SQL))
-        .containsExactly(
-            "[2023-10-28 23:59:59, 2023-10-28]",
-            "[2023-10-29 00:30:00.5, 2023-10-29]",
-            "[2023-10-29 01:30:00, 2023-10-29]",
-            "[2023-10-29 02:00:00, 2023-10-29]");
-  }
-
-  @Test
-  void unitedTimestampKeepsARepeatedLocalTime() throws Exception {
-    assumeFalse(isPostgres());
-    assertThat(
-            scanViewOfRepeatedTimes(
-                "united_time",
-                "SELECT taken, taken AS day FROM t UNION ALL SELECT taken, taken FROM u"))
-        .contains("[2023-10-29 00:30:00.5, 2023-10-29]", "[2023-10-29 00:45:00, 2023-10-29]");
-  }
-
-  @Test
-  @ExpectedToFail("MySQL computes a TIMESTAMP as a local time, and hides a stored view's tables")
-  void mySqlStoredViewKeepsAComputedTimestampOfARepeatedLocalTime() throws Exception {
-    assumeTrue(engine == Engine.MYSQL);
-    assertThat(scanViewOfRepeatedTimes("stored_view_time", "SELECT * FROM w"))
-        .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
-  }
-
-  @Test
-  @ExpectedToFail("only a scan of the table tells which time of the repeated hour it stores")
-  void mySqlViewLooksUpARepeatedLocalTimeWithoutAScan() throws Exception {
-    assumeTrue(engine == Engine.MYSQL);
-    try {
-      Catalog catalog =
-          createCatalog(
-              "time_lookup",
-              SEASONAL_TIME_ZONE_SQL
-                  + """
-                  CREATE TABLE t (id INT PRIMARY KEY, taken TIMESTAMP NULL);
-                  INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
-                  SELECT i, '2023-10-29 00:30:00' + INTERVAL i - 1 DAY FROM n
-                  """,
-              "tables: []\nviews: {v: 'SELECT id, taken FROM t'}");
-      PublishedTable view = catalog.getSchema().tables().getFirst();
-      String sql = view.formatSelect(TableScan.selectAllColumns(view)) + " WHERE id = 1";
-      try (Connection connection = server.openConnection("time_lookup")) {
-        assertThat(Jdbc.queryRows(connection, sql).getFirst()[1]).contains("2023-10-29 00:30:00");
-        String[] scannedRowCount =
-            Jdbc.queryRows(connection, "SHOW SESSION STATUS LIKE 'Handler_read_rnd_next'")
-                .getFirst();
-        assertThat(Long.parseLong(scannedRowCount[1])).isLessThan(900);
-      }
-    } finally {
-      server.executeSql("mysql", "SET GLOBAL time_zone = '+09:00'");
-    }
-  }
-
-  private List<String> scanViewOfRepeatedTimes(String database) throws Exception {
-    return scanViewOfRepeatedTimes(database, "SELECT taken, taken AS day FROM t");
-  }
-
-  private List<String> scanViewOfRepeatedTimes(String database, String viewSql) throws Exception {
-    try {
-      Catalog catalog =
-          createCatalog(
-              database,
-              SEASONAL_TIME_ZONE_SQL
-                  + """
-              CREATE TABLE t (taken TIMESTAMP(2) NULL);
-              INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00');
-              CREATE TABLE u LIKE t; INSERT INTO u VALUES ('2023-10-29 00:45:00'); CREATE VIEW w AS
-              """
-                  + COMPUTED_TIMESTAMP_SQL,
-              "tables: [t]\nviews: {v: '%s'}\ntypes: {v.day: date}".formatted(viewSql));
-      assertThat(SqliteFixture.scanRows(catalog, 0))
-          .contains("[2023-10-29 00:30:00.5]", "[2023-10-29 01:30:00]");
-      return SqliteFixture.scanRows(catalog, 1);
-    } finally {
-      server.executeSql("mysql", "SET GLOBAL time_zone = '+09:00'");
-    }
   }
 }

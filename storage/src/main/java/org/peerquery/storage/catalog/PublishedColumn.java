@@ -1,6 +1,5 @@
 package org.peerquery.storage.catalog;
 
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexUse;
@@ -11,9 +10,6 @@ import org.peerquery.storage.snapshot.StoredCells;
 /** A stored column with its published type and the values that stand for NULL. */
 public record PublishedColumn(
     StoredColumn stored, ValueType type, Set<Object> nullValues, ProbeMethod probeMethod) {
-  /** Separates the two times that a server's timestamp may be. */
-  public static final char TIME_SEPARATOR = '|';
-
   /** Returns the cell for a value that a {@code Cursor} read. */
   public @Nullable Object convertValue(@Nullable Object storedValue) {
     Object value = storedValue == null ? null : convertOrReject(storedValue);
@@ -38,14 +34,6 @@ public record PublishedColumn(
             StoredValues.convertValue(
                 Float.toString((float) Double.parseDouble(text)), ValueType.DECIMAL);
         return number == null ? null : StoredValues.convertNumber(number, type);
-      }
-      int separatorIndex =
-          stored.storage() == Storage.TIMESTAMP ? text.indexOf(TIME_SEPARATOR) : -1;
-      if (separatorIndex >= 0) {
-        Object value = convertOrReject(text.substring(0, separatorIndex));
-        return Objects.equals(value, convertOrReject(text.substring(separatorIndex + 1)))
-            ? value
-            : null;
       }
       if (stored.storage() == Storage.TIMESTAMP
           && type != ValueType.PERIOD

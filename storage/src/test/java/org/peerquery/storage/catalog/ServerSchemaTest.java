@@ -568,7 +568,8 @@ class ServerSchemaTest {
     void draftNamesTablesUnderRowSecurity() throws Exception {
       String settings =
           createDatabase(
-              "CREATE TABLE letter (a TEXT); CREATE TABLE person (a TEXT); ALTER TABLE letter ENABLE ROW LEVEL SECURITY");
+              "CREATE TABLE letter (a TEXT); CREATE TABLE person (a TEXT); ALTER TABLE letter ENABLE ROW LEVEL SECURITY;"
+                  + " CREATE POLICY open_rows ON letter USING (a = 'open')");
       assertThat(writeDraft(settings).notes())
           .singleElement()
           .asString()

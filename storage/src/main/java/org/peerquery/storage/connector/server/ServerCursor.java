@@ -36,7 +36,7 @@ final class ServerCursor implements Cursor {
   private final ResultSet results;
   private final List<StoredColumn> resultColumns;
   private final ReadSet.@Nullable Read read;
-  private final int maxFetchSize;
+  private final Dialect dialect;
   private final int[] resultIndexes;
   private final @Nullable Object[] values;
   private @Nullable FileChannel spoolFile;
@@ -49,13 +49,13 @@ final class ServerCursor implements Cursor {
       PreparedStatement statement,
       PublishedTable table,
       BitSet columns,
-      int maxFetchSize,
+      Dialect dialect,
       ReadSet.@Nullable Read read)
       throws SQLException {
     this.statement = statement;
     this.read = read;
-    this.maxFetchSize = maxFetchSize;
-    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, maxFetchSize));
+    this.dialect = dialect;
+    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, dialect.getMaxFetchSize()));
     this.results = statement.executeQuery();
     this.resultColumns = columns.stream().mapToObj(table::getStoredColumn).toList();
     this.resultIndexes = PublishedTable.mapResultIndexes(columns);
@@ -76,7 +76,8 @@ final class ServerCursor implements Cursor {
     }
     if (streaming && rowLength > maxRowLength) {
       maxRowLength = rowLength;
-      results.setFetchSize(Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, maxFetchSize));
+      results.setFetchSize(
+          Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, dialect.getMaxFetchSize()));
     }
     return streaming;
   }
@@ -133,7 +134,12 @@ final class ServerCursor implements Cursor {
       while (read != null && streaming) {
         streaming = fetchRow();
       }
-      streaming = false;
+      if (streaming) {
+        // A warning about the rows that were read comes after the last row.
+        streaming = false;
+        results.close();
+        dialect.checkWarnings(statement.getConnection());
+      }
       if (spoolFile != null) {
         spoolFile.close();
       }
@@ -144,7 +150,10 @@ final class ServerCursor implements Cursor {
 
   private boolean fetchRow() throws SQLException {
     boolean hasRow = results.next();
-    if (hasRow && read != null) {
+    if (!hasRow) {
+      streaming = false;
+      dialect.checkWarnings(statement.getConnection());
+    } else if (read != null) {
       read.addRowHash(results.getLong(Math.max(1, values.length) + 1));
     }
     return hasRow;

@@ -336,7 +336,7 @@ public final class ServerSession implements Session {
             : null;
     if (reads == null) {
       confirmVersion();
-      return !dialect.hasReplacedTable(getConnection(), checkedTables) && !hasChangedDefinition();
+      return !hasReplacedTable() && !hasChangedDefinition();
     }
     tokenStateId = 0;
     if (hasChangedDefinition()) {
@@ -344,6 +344,14 @@ public final class ServerSession implements Session {
     }
     getConnection().rollback();
     return reads.verifyReads(getConnection(), this::prepareStatement);
+  }
+
+  private boolean hasReplacedTable() throws SQLException {
+    try {
+      return dialect.hasReplacedTable(getConnection(), checkedTables);
+    } catch (SQLException e) {
+      throw translateDefinitionError(e);
+    }
   }
 
   /** A commit since the schema was hashed can have changed a key, or made a table volatile. */
@@ -466,11 +474,7 @@ public final class ServerSession implements Session {
     // On failure the statement holds no result, and is only garbage.
     lastCursor =
         new ServerCursor(
-            prepareStatement(select + source, parameters),
-            table,
-            columns,
-            dialect.getMaxFetchSize(),
-            read);
+            prepareStatement(select + source, parameters), table, columns, dialect, read);
     return lastCursor;
   }
 
@@ -522,12 +526,17 @@ public final class ServerSession implements Session {
     try {
       delays.lockTables(tables, statement);
     } catch (SQLException e) {
-      if (!ServerSchemaReader.isDefinitionError(e)) {
-        throw e;
-      }
-      reportMismatch();
-      throw (SQLException) new RewrittenException().initCause(e);
+      throw translateDefinitionError(e);
     }
+  }
+
+  /** Has the catalog describe the tables again if {@code failure} shows one to be unreadable. */
+  private SQLException translateDefinitionError(SQLException failure) {
+    if (!ServerSchemaReader.isDefinitionError(failure)) {
+      return failure;
+    }
+    reportMismatch();
+    return (SQLException) new RewrittenException().initCause(failure);
   }
 
   private PreparedStatement prepareStatement(String sql, List<@Nullable Object> parameters)

@@ -1,0 +1,199 @@
+package org.peerquery.storage.connector.server;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.peerquery.storage.connector.Jdbc;
+
+/**
+ * The variables of one MariaDB or MySQL connection. It reads as a new session of its account does,
+ * but without the limits that shorten a result with no error (journal/server-settings.md).
+ */
+final class MariaDbSettings {
+  /** What a transaction may read. Each kind lifts further limits, which makes statements slower. */
+  enum SourceKind {
+    TABLE,
+    VIEW,
+    RECURSIVE_VIEW
+  }
+
+  private static final int LOCK_TIMEOUT_SECONDS = 2;
+
+  /** MySQL pads each key to this length, so a higher one multiplies the size of a sort. */
+  private static final long VIEW_SORT_KEY_BYTES = 16 << 10;
+
+  /** A sort fails unless its buffer holds 15 rows of keys. */
+  private static final long VIEW_SORT_BUFFER_BYTES = 8 << 20;
+
+  /** Each is set if the server has it. */
+  private static final Map<String, String> PINNED_VALUES =
+      Map.ofEntries(
+          // Another value can close the connection after each transaction.
+          Map.entry("completion_type", "0"),
+          Map.entry("group_concat_max_len", String.valueOf(1 << 30)),
+          // The conversion of a long IN list to a table can truncate a key.
+          Map.entry("in_predicate_conversion_threshold", "0"),
+          Map.entry("lock_wait_timeout", String.valueOf(LOCK_TIMEOUT_SECONDS)),
+          // Finite, so that a cycle in the data ends with a warning.
+          Map.entry("max_recursive_iterations", "greatest(@@max_recursive_iterations, 100000)"),
+          Map.entry("show_gipk_in_create_table_and_information_schema", "1"),
+          Map.entry("sql_auto_is_null", "0"),
+          Map.entry("sql_notes", "0"),
+          Map.entry("sql_select_limit", "18446744073709551615"),
+          Map.entry("system_versioning_asof", "DEFAULT"));
+
+  /** These give a view its meaning. A session copies their global values at its login. */
+  private static final List<String> HONOURED_NAMES =
+      List.of(
+          "block_encryption_mode",
+          "default_collation_for_utf8mb4",
+          "default_regex_flags",
+          "default_week_format",
+          "div_precision_increment",
+          "init_connect",
+          "lc_time_names",
+          "old_mode",
+          "sql_mode",
+          "time_zone",
+          "windowing_use_high_precision");
+
+  /** These change values. The other modes stay, since the SQL of a view may need their syntax. */
+  private static final Set<String> REMOVED_SQL_MODES =
+      Set.of(
+          "PAD_CHAR_TO_FULL_LENGTH",
+          "EMPTY_STRING_IS_NULL",
+          "ORACLE",
+          "NO_ZERO_IN_DATE",
+          "TRADITIONAL");
+
+  /**
+   * The limit of a regular expression, of {@code UNCOMPRESS}, of {@code GROUP_CONCAT}, {@code
+   * max_allowed_packet}, and MariaDB's limits of recursion and of the depth of JSON.
+   */
+  private static final Set<Integer> LIMIT_WARNINGS = Set.of(1139, 1256, 1260, 1301, 1931, 4040);
+
+  private final Map<String, String> loginValues = new TreeMap<>();
+  private final String globalsSql;
+  private final List<String> loginGlobals;
+  private SourceKind currentKind = SourceKind.TABLE;
+
+  /** Configures the new {@code connection}. */
+  MariaDbSettings(Connection connection) throws SQLException {
+    String namesSql =
+        Stream.of(
+                PINNED_VALUES.keySet(),
+                HONOURED_NAMES,
+                List.of("max_sort_length", "sort_buffer_size", "tmp_memory_table_size"))
+            .flatMap(Collection::stream)
+            .collect(Collectors.joining("', '", "'", "'"));
+    // It would apply to SHOW too.
+    Jdbc.executeSql(connection, "SET sql_select_limit = " + PINNED_VALUES.get("sql_select_limit"));
+    for (String[] row :
+        Jdbc.queryRows(connection, "SHOW VARIABLES WHERE Variable_name IN (" + namesSql + ")")) {
+      loginValues.put(row[0], row[1]);
+    }
+    globalsSql =
+        HONOURED_NAMES.stream()
+            .filter(loginValues::containsKey)
+            .collect(Collectors.joining(", @@global.", "SELECT @@global.", ""));
+    loginGlobals = readGlobals(connection);
+    Jdbc.executeSql(connection, formatPinningSql());
+    // MySQL lets only a privileged account set it.
+    if (connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")) {
+      Jdbc.executeSql(connection, "SET max_error_count = 65535");
+    }
+    // This optimization tests an expression of a grouping column before the rows are grouped.
+    if (Jdbc.queryColumn(connection, "SELECT @@optimizer_switch")
+        .getFirst()
+        .contains("condition_pushdown_from_having=on")) {
+      Jdbc.executeSql(connection, "SET optimizer_switch = 'condition_pushdown_from_having=off'");
+    }
+  }
+
+  private String formatPinningSql() {
+    String sqlMode =
+        Arrays.stream(getLoginValue("sql_mode").split(","))
+            .filter(mode -> !REMOVED_SQL_MODES.contains(mode))
+            .collect(Collectors.joining(","));
+    StringJoiner sql = new StringJoiner(", ", "SET ", "");
+    sql.add("sql_mode = " + (sqlMode.isEmpty() ? "0" : "'" + sqlMode + "'"));
+    loginValues.keySet().stream()
+        .filter(PINNED_VALUES::containsKey)
+        .forEach(name -> sql.add(name + " = " + PINNED_VALUES.get(name)));
+    return sql.toString();
+  }
+
+  /** Returns whether a new connection could read other values than {@code connection}. */
+  boolean hasChangedGlobals(Connection connection) throws SQLException {
+    return !readGlobals(connection).equals(loginGlobals);
+  }
+
+  private List<String> readGlobals(Connection connection) throws SQLException {
+    return List.of(Jdbc.queryRows(connection, globalsSql).getFirst());
+  }
+
+  /**
+   * A sort takes texts for equal if their first {@code max_sort_length} bytes are, which merges the
+   * groups of a view. MariaDB loses a row if it moves the table of a recursion from memory to disk.
+   */
+  void prepareReads(Connection connection, SourceKind kind) throws SQLException {
+    if (kind == currentKind) {
+      return;
+    }
+    boolean isView = kind != SourceKind.TABLE;
+    StringJoiner sql = new StringJoiner(", ", "SET ", "");
+    sql.add(formatMinimum("max_sort_length", isView ? VIEW_SORT_KEY_BYTES : 0));
+    sql.add(formatMinimum("sort_buffer_size", isView ? VIEW_SORT_BUFFER_BYTES : 0));
+    String memoryBytes = loginValues.get("tmp_memory_table_size");
+    if (memoryBytes != null) {
+      sql.add("tmp_memory_table_size = " + (kind == SourceKind.RECURSIVE_VIEW ? "0" : memoryBytes));
+    }
+    Jdbc.executeSql(connection, sql.toString());
+    currentKind = kind;
+  }
+
+  private String formatMinimum(String name, long minimum) {
+    return name + " = " + Math.max(minimum, Long.parseLong(getLoginValue(name)));
+  }
+
+  private String getLoginValue(String name) {
+    return Objects.requireNonNull(loginValues.get(name), name);
+  }
+
+  /**
+   * Throws if the last statement met a limit. Other warnings, as for a text that is cast to a
+   * number, belong to the meaning of a view.
+   */
+  static void checkWarnings(Connection connection) throws SQLException {
+    if (connection.unwrap(org.mariadb.jdbc.Connection.class).getContext().getWarning() == 0) {
+      return;
+    }
+    // The driver's getWarnings holds an exception for each warning, and each row can have one.
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(1);
+      try (ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+        if (!warnings.next()) {
+          throw new SQLException(
+              "the result may be truncated, since max_error_count = 0 hides the server's warning");
+        }
+        do {
+          if (LIMIT_WARNINGS.contains(warnings.getInt(2))) {
+            throw new SQLException(
+                "a limit of the server truncated the result: " + warnings.getString(3));
+          }
+        } while (warnings.next());
+      }
+    }
+  }
+}
