@@ -15,7 +15,7 @@ They found three bugs, each of which then showed on real processes:
 | --- | --- |
 | [A replaced mirror erased the last copy](replaced-mirror-erases-last-copy.md) | Fixed |
 | [Four voters started without the changes that they had saved with a fifth](missed-promotion-of-fifth-voter.md) | Fixed |
-| [A voter's disk from before a revocation confirms an old version](former-incarnation-confirms.md) | Open |
+| [A voter's disk from before a revocation confirms an old version](former-incarnation-confirms.md) | Fixed later |
 
 ### Mirrors
 
