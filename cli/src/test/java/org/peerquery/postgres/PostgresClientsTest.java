@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.dispatch.DispatchMode;
@@ -114,6 +116,32 @@ class PostgresClientsTest {
         assertThat(readCells(query.executeQuery(), "half"))
             .containsExactly(new BigDecimal("896.5"));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          title LIKE 'O\\_Brien'; []
+          title LIKE 'O_\\Brien'; [2]
+          title ILIKE 'o' || '_\\b' || '%' OR id = 3; [2, 3]
+          (title NOT LIKE ('\\O%')) AND title NOT ILIKE '\\s%'::text; [3]
+          title LIKE CAST(? AS TEXT) AND id = 2; [2]
+          title ILIKE ?; [2]
+          title LIKE ? ESCAPE ''; []
+          title LIKE '!O%' ESCAPE '!'; [2]
+          """)
+  void backslashEscapesInAPattern(String condition, String expectedIds) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
+      PreparedStatement query =
+          connection.prepareStatement("SELECT id FROM letter WHERE " + condition + " ORDER BY id");
+      if (condition.contains("?")) {
+        query.setString(1, "\\O%");
+      }
+      assertThat(readCells(query.executeQuery(), "id")).hasToString(expectedIds);
     }
   }
 

@@ -40,6 +40,9 @@ final class NetworkQuery implements Statement {
   /** This fraction of the timeout is kept for encoding the rows of a partial answer. */
   private static final int ENCODING_TIME_DIVISOR = 10;
 
+  /** The operators that bind more tightly than {@code LIKE}. */
+  private static final Set<String> PATTERN_OPERATORS = Set.of("||", "+", "-", "*", "/");
+
   private record Binding(List<@Nullable Object> values, List<Field> fields) {}
 
   private final Session session;
@@ -53,11 +56,15 @@ final class NetworkQuery implements Statement {
   NetworkQuery(Session session, TokenList tokens) {
     this.session = session;
     Set<Integer> tableIndexes = tokens.findTableIndexes();
+    Set<Integer> patternEnds = findPatternEnds(tokens);
     StringBuilder text = new StringBuilder();
     int endIndex = tokens.getToken(0).startIndex();
     for (int index = 0; index < tokens.tokens().size(); index++) {
       Token token = tokens.getToken(index);
-      if (isSchema(tokens, index, tableIndexes) || isSchema(tokens, index - 1, tableIndexes)) {
+      if (isSchema(tokens, index, tableIndexes)
+          || isSchema(tokens, index - 1, tableIndexes)
+          || isEmptyEscape(tokens, index, patternEnds)
+          || isEmptyEscape(tokens, index - 1, patternEnds)) {
         continue;
       }
       // Spaces replace what is omitted, so that messages give the client's lines and columns.
@@ -75,6 +82,10 @@ final class NetworkQuery implements Statement {
           }
         }
         default -> text.append(tokens.sql(), token.startIndex(), endIndex);
+      }
+      // A backslash is PostgreSQL's default escape character. The query language has none.
+      if (patternEnds.contains(index + 1) && !tokens.hasKeywords(index + 1, "escape")) {
+        text.append(" ESCAPE '\\' ");
       }
     }
     if (tokens.containsKeyword("?")) {
@@ -155,6 +166,33 @@ final class NetworkQuery implements Statement {
     return tokens.getToken(index).value().equals("public")
         && tokens.hasKeywords(index + 1, ".")
         && (tableIndexes.contains(index) || tokens.hasKeywords(index + 3, "."));
+  }
+
+  /** Returns the index after the pattern of each {@code LIKE} and {@code ILIKE}. */
+  private static Set<Integer> findPatternEnds(TokenList tokens) {
+    Set<Integer> endIndexes = new HashSet<>();
+    for (int index = 0; index < tokens.tokens().size(); index++) {
+      if ((tokens.hasKeywords(index, "like") || tokens.hasKeywords(index, "ilike"))
+          && !tokens.hasKeywords(index - 1, ".")
+          && !tokens.hasKeywords(index - 1, "as")) {
+        do {
+          index = tokens.skipOperand(index + 1);
+        } while (PATTERN_OPERATORS.contains(tokens.getKeyword(index)));
+        endIndexes.add(index);
+      }
+    }
+    return endIndexes;
+  }
+
+  /** In PostgreSQL, {@code ESCAPE ''} selects no escape character. */
+  private static boolean isEmptyEscape(TokenList tokens, int index, Set<Integer> patternEnds) {
+    Token escape = tokens.getToken(index + 1);
+    return patternEnds.contains(index)
+        && tokens.hasKeywords(index, "escape")
+        && escape.kind() == Token.Kind.STRING
+        && escape.value().isEmpty()
+        && !tokens.hasKeywords(index + 2, "||")
+        && !tokens.hasKeywords(index + 2, "::");
   }
 
   private Binding bindParameters(List<@Nullable Object> parameters, Layout layout) {
