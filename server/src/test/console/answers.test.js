@@ -117,6 +117,35 @@ test("Edit as SQL runs its query each time", async (context) => {
   assert.deepEqual(await readColumn(page, 1), ["Ballad"]);
 });
 
+test("Edit as SQL keeps the link's version and the selected year", async (context) => {
+  const { version } = await demo.requestJson("GET", "/v1/network");
+  const page = await openBonn(context, { ...GOETHE_SEARCH, year: "1811", version });
+  await waitForText(page, "Complete answer");
+  await page.getByLabel("Name, in any order").fill("goeth");
+  await page.getByLabel("Name, in any order").fill("goethe");
+  await followLink(page, "Edit as SQL");
+  await waitForValue(page, "Parameter 2", "1811");
+  await waitForText(page, `This link uses version ${version}`);
+});
+
+test("a save dims an earlier answer until its search runs again", async (context) => {
+  const sql = await readFile("examples/demo/mappings/weimar_to_bonn.sql", "utf8");
+  const page = await openBonn(context, GOETHE_SEARCH);
+  await waitForText(page, "Complete answer");
+  await followLink(page, "Mappings");
+  await findButton(page, "weimar_to_bonn").click();
+  await waitForValue(page, "Mapping SQL", sql);
+  await page.getByLabel("Mapping SQL").fill(`${sql}-- edited\n`);
+  await findButton(page, "Save").click();
+  await waitForText(page, "Saved in version");
+  await followLink(page, "Search");
+  await waitForText(page, "The network has changed since the answer below");
+  assert.equal(await page.locator(".stale .results:visible").count(), 1);
+  await findButton(page, "Search").click();
+  await waitForText(page, "Complete answer");
+  assert.equal(await page.locator(".stale:visible").count(), 0);
+});
+
 test("a late error of a search leaves the focus in the edited field", async (context) => {
   const page = await openBonn(context, {});
   await page.getByLabel("Saved search").selectOption("Letters of a period");

@@ -3,12 +3,15 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
 import {
+  failNextRequest,
   findButton,
+  followLink,
   launchBrowser,
   openConsole,
   saveScreenshot,
   signIn,
   waitForText,
+  waitForValue,
 } from "./browser.js";
 import { startMockPeer } from "./mock-peer.js";
 
@@ -70,6 +73,59 @@ test("signing out reaches a tab that shows another page meanwhile", async (conte
   await page.getByLabel("Access token").waitFor();
   await otherPage.goBack();
   await otherPage.getByLabel("Access token").waitFor();
+});
+
+/** Runs one query, and types another. @param {import("node:test").TestContext} context */
+async function openWithUnrunSql(context) {
+  const page = await openConsole(context, browser, `${url}#view=sql&sql=SELECT+secret`, TOKEN);
+  await waitForText(page, "Letter 0");
+  await page.getByLabel("SQL query").fill("SELECT unrun_secret");
+  return page;
+}
+
+test("a failed page load says that the user is still signed in, and keeps the text", async (context) => {
+  const page = await openWithUnrunSql(context);
+  await failNextRequest(page, "**/v1/status");
+  await page.reload();
+  await waitForText(page, "You are still signed in");
+  assert.equal(await page.getByLabel("Access token").count(), 0);
+  await findButton(page, "Try again").click();
+  await waitForValue(page, "SQL query", "SELECT unrun_secret");
+  await failNextRequest(page, "**/v1/status");
+  await page.reload();
+  await waitForText(page, "You are still signed in");
+  await findButton(page, "Sign out").click();
+  await page.getByLabel("Access token").waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+});
+
+test("after a rejected token, the tab's next user sees nothing of the last one's", async (context) => {
+  const page = await openWithUnrunSql(context);
+  await page.route("**/v1/status", (route) =>
+    route.request().headers().authorization.endsWith(TOKEN)
+      ? route.fulfill({ status: 401, json: { error: { message: "revoked" } } })
+      : route.continue(),
+  );
+  await page.reload();
+  await waitForText(page, "does not accept that token");
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  await page.getByLabel("Access token").fill("next-user");
+  await page.keyboard.press("Enter");
+  await followLink(page, "SQL");
+  await waitForValue(page, "SQL query", "");
+  assert.doesNotMatch(`${page.url()} ${await page.content()}`, /secret/);
+});
+
+test("a sign-in form ends when another tab stores a token for the browser", async (context) => {
+  const page = await openConsole(context, browser, url, TOKEN);
+  await findButton(page, "Sign out").click();
+  await page.getByLabel("Access token").waitFor();
+  const otherPage = await page.context().newPage();
+  await otherPage.goto(url);
+  await otherPage.getByLabel("Stay signed in").check();
+  await otherPage.getByLabel("Access token").fill(TOKEN);
+  await findButton(otherPage, "Sign in").click();
+  await findButton(page, "Sign out").waitFor();
 });
 
 test("the coverage panel says why a peer is excluded", async (context) => {

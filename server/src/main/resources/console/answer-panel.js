@@ -26,6 +26,7 @@ import { createStaleMarker } from "./stale-marker.js";
 
 const TIMEOUT_MILLIS = 10_000;
 const RETRY_TIMEOUT_MILLIS = 60_000;
+const OUTDATED_MESSAGE = "The network has changed since the answer below. Run the query again.";
 
 /**
  * @param {import("./sign-in.js").Session} session
@@ -43,12 +44,17 @@ export function createAnswerPanel(session, errorView) {
   const element = createElement("div", {}, staleMarker.element, answerArea);
   let shownUrl = "";
   let controller = new AbortController();
+  let isEdited = false;
+  /** The version of the shown answer, unless its link asks for that version. @type {number | undefined} */
+  let unpinnedVersion;
+  session.client.addEventListener("versionchange", updateStaleMarker);
 
   /** Also cancels the running query, so that a late answer cannot replace a newer one. */
   function clearAnswer() {
     controller.abort();
     controller = new AbortController();
     shownUrl = "";
+    unpinnedVersion = undefined;
     errorView.clearError();
     // Removing the focused button would send a keyboard user back to the top of the page.
     if (element.contains(document.activeElement)) statusArea.focus();
@@ -59,7 +65,14 @@ export function createAnswerPanel(session, errorView) {
 
   /** @param {boolean} isStale whether the form differs from the query that was run */
   function setStale(isStale) {
-    staleMarker.setStale(isStale && statusArea.hasChildNodes());
+    isEdited = isStale && statusArea.hasChildNodes();
+    updateStaleMarker();
+  }
+
+  function updateStaleMarker() {
+    if (unpinnedVersion !== undefined && unpinnedVersion < session.client.latestVersion)
+      staleMarker.setStale(true, OUTDATED_MESSAGE);
+    else staleMarker.setStale(isEdited);
   }
 
   /** @param {Query} query @param {Link} link reproduces it, and holds the version
@@ -74,7 +87,7 @@ export function createAnswerPanel(session, errorView) {
     );
     if (link.version !== undefined) content.append(createVersionNote(link));
     function retryQuery() {
-      const isStale = staleMarker.isStale();
+      const isStale = isEdited;
       runQuery(query, link, loadSummary, RETRY_TIMEOUT_MILLIS);
       setStale(isStale);
     }
@@ -95,10 +108,12 @@ export function createAnswerPanel(session, errorView) {
       if (signal.aborted) return;
       content.append(summary);
       showAnswer(query, answer, link, retryQuery);
+      if (link.version === undefined) unpinnedVersion = answer.version;
+      updateStaleMarker();
     } catch (error) {
       if (signal.aborted) return;
       statusArea.replaceChildren();
-      errorView.showError(error, staleMarker.isStale());
+      errorView.showError(error, isEdited);
       setStale(false);
     }
   }

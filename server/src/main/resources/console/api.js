@@ -72,8 +72,13 @@ export class ApiError extends Error {
   }
 }
 
-/** Sends the token in the Authorization header only. URLs are relative, to allow a path prefix. */
-export class ApiClient {
+/**
+ * Sends the token in the Authorization header only. URLs are relative, to allow a path prefix.
+ * Dispatches a `versionchange` event when `latestVersion` grows.
+ */
+export class ApiClient extends EventTarget {
+  /** The highest version that a change or a read of the network has returned. */
+  latestVersion = 0;
   #token;
   #signal;
   /** The last version that was read. A version is immutable. @type {Network | undefined} */
@@ -81,6 +86,7 @@ export class ApiClient {
 
   /** @param {string} token @param {AbortSignal} [signal] fails all running and later requests */
   constructor(token, signal) {
+    super();
     this.#token = token;
     this.#signal = signal;
   }
@@ -107,7 +113,7 @@ export class ApiClient {
       `v1/network${version === undefined ? "" : `?version=${version}`}`,
     );
     this.#network = network;
-    return network;
+    return this.#recordVersion(network);
   }
 
   /**
@@ -192,7 +198,7 @@ export class ApiClient {
       body: sql,
       headers: { "If-Match": String(baseVersion) },
       timeoutMillis: CHANGE_TIMEOUT_MILLIS,
-    });
+    }).then((change) => this.#recordVersion(change));
   }
 
   /** @param {string} name @param {string} reason @returns {Promise<Change>} */
@@ -201,7 +207,16 @@ export class ApiClient {
       method: "POST",
       body: JSON.stringify({ reason }),
       timeoutMillis: CHANGE_TIMEOUT_MILLIS,
-    });
+    }).then((change) => this.#recordVersion(change));
+  }
+
+  /** @template {{version: number}} T @param {T} response is returned */
+  #recordVersion(response) {
+    if (response.version > this.latestVersion) {
+      this.latestVersion = response.version;
+      this.dispatchEvent(new Event("versionchange"));
+    }
+    return response;
   }
 
   /** @param {string} path @param {RequestOptions} [options] */
@@ -249,7 +264,7 @@ export class ApiClient {
 /** Replaces the advice that only a programmer can follow. @param {number} status @param {string} message */
 function describeError(status, message) {
   if (status === 401)
-    return "This archive no longer accepts your token. Ask it for a new one, and reload this page.";
+    return "This archive no longer accepts your token. Ask it for a new one, copy any unsaved text, and reload this page.";
   if (/within timeout_ms/.test(message))
     return "The archives did not answer in time. Try again, or narrow the search.";
   return message;

@@ -29,6 +29,8 @@ export function createSearchView(session, onEditAsSql) {
   let inputs = [];
   /** The URL of the search whose answer is shown. */
   let answeredUrl = "";
+  /** The URL of that answer's SQL, with its filters and version. */
+  let answeredSqlUrl = "";
   /** What was typed into the fields of the other searches. @type {Map<string, string>} */
   const valuesByLabel = new Map();
   const errorArea = createElement("div");
@@ -78,8 +80,17 @@ export function createSearchView(session, onEditAsSql) {
   function recordEdit() {
     for (const [index, label] of listLabels().entries())
       valuesByLabel.set(label, inputs[index].value);
-    sqlAnchor.href = formatLink({ view: "sql", sql: getSearch().sql, params: getLink().params });
-    panel.setStale(formatLink(getLink()) !== answeredUrl);
+    const isEdited = formatLink(getLink()) !== answeredUrl;
+    sqlAnchor.href = isEdited
+      ? formatLink({ view: "sql", sql: getSearch().sql, params: getLink().params })
+      : answeredSqlUrl;
+    panel.setStale(isEdited);
+  }
+
+  /** @param {Query} query @param {Link} link */
+  function setAnsweredSql(query, { version }) {
+    answeredSqlUrl = formatLink({ view: "sql", ...query, version });
+    sqlAnchor.href = answeredSqlUrl;
   }
 
   /** A search with as many fields takes over the values. Another gets those that it last had. */
@@ -100,6 +111,7 @@ export function createSearchView(session, onEditAsSql) {
     );
     fields.replaceChildren(...labels.map((label, index) => createField(label, inputs[index])));
     panel.clearAnswer();
+    answeredUrl = "";
     recordEdit();
   }
 
@@ -115,6 +127,7 @@ export function createSearchView(session, onEditAsSql) {
     const { sql, counts } = getSearch();
     const query = { sql, params: getLink().params };
     answeredUrl = formatLink(getLink());
+    setAnsweredSql(query, link);
     return counts
       ? runCountedSearch(query, counts, link).catch(showError)
       : panel.runQuery(query, link);
@@ -123,7 +136,7 @@ export function createSearchView(session, onEditAsSql) {
   /** @param {Query} query @param {Counts} counts @param {Link} link */
   async function runCountedSearch(query, counts, link) {
     const { rows, byArchive, byYear } = deriveQueries(query, counts, link);
-    sqlAnchor.href = formatLink({ view: "sql", ...rows });
+    setAnsweredSql(rows, link);
     const filters = { archive: link.archive, year: byYear && link.year };
     /** @param {import("./count-summary.js").Filters} change */
     const applyFilter = (change) => location.assign(formatLink({ ...link, ...change }));

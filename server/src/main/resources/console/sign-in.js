@@ -1,6 +1,7 @@
 /** Obtains the token and stores it for this tab, or on request for this browser. */
 import { ApiClient, ApiError } from "./api.js";
 import {
+  createButton,
   createElement,
   createErrorBox,
   createField,
@@ -14,7 +15,12 @@ import { clearTabState, disableTabStateWrites } from "./tab-state.js";
 /** @typedef {import("./api.js").Status & {client: ApiClient, signOutSignal: AbortSignal}} Session */
 
 const STORAGE_KEY = `peerquery.token:${location.pathname}`;
-const INVALID_TOKEN_MESSAGE = "This archive does not accept that token. Each archive has its own.";
+
+class InvalidTokenError extends Error {
+  constructor() {
+    super("This archive does not accept that token. Each archive has its own.");
+  }
+}
 
 /**
  * Names the browser's current sign-in, in localStorage, and the one that a tab belongs to, in its
@@ -33,7 +39,22 @@ export async function signIn() {
   const token = sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY);
   if (token === null) return showSignInForm();
   storeSignInId();
-  return openSession(token).catch(showSignInForm);
+  return openSession(token).catch((error) =>
+    error instanceof InvalidTokenError ? showSignInForm(error) : showLoadFailure(error),
+  );
+}
+
+/** Keeps the token and the unsaved text, and says so. @param {unknown} error @returns {Promise<Session>} */
+function showLoadFailure(error) {
+  return new Promise((resolve) => {
+    const form = createForm(
+      () => resolve(signIn()),
+      createElement("h1", {}, "You are still signed in"),
+      createErrorBox(error),
+      createToolbar(createSubmitButton("Try again"), createButton("Sign out", signOut, "link")),
+    );
+    document.body.replaceChildren(createElement("main", { className: "sign-in" }, form));
+  });
 }
 
 /** Signs out all tabs of this console. */
@@ -47,9 +68,13 @@ export function signOut() {
 
 for (const type of ["storage", "pageshow"]) {
   addEventListener(type, () => {
-    if (pageSignInId === undefined || pageSignInId === localStorage.getItem(SIGN_IN_ID_KEY)) return;
-    clearSignedOutTab();
-    closeSession();
+    if (pageSignInId === undefined) {
+      // Another tab has stored a token for the browser, so this page's form is outdated.
+      if (localStorage.getItem(STORAGE_KEY) !== null) location.reload();
+    } else if (pageSignInId !== localStorage.getItem(SIGN_IN_ID_KEY)) {
+      clearSignedOutTab();
+      closeSession();
+    }
   });
 }
 
@@ -88,20 +113,25 @@ function removeToken() {
 /** @param {string} token */
 async function openSession(token) {
   // fetch rejects some other characters in a header, which would look like a network failure.
-  if (!/^[ -~]+$/.test(token)) throw new Error(INVALID_TOKEN_MESSAGE);
+  if (!/^[ -~]+$/.test(token)) throw new InvalidTokenError();
   const signOutSignal = signOutController.signal;
   const client = new ApiClient(token, signOutSignal);
   try {
     return { ...(await client.getStatus()), client, signOutSignal };
   } catch (error) {
-    throw error instanceof ApiError && error.status === 401
-      ? new Error(INVALID_TOKEN_MESSAGE)
-      : error;
+    throw error instanceof ApiError && error.status === 401 ? new InvalidTokenError() : error;
   }
 }
 
-/** @param {unknown} [initialError] @returns {Promise<Session>} */
+/**
+ * Removes the token and the state of the tab's last user first, since the form looks signed out.
+ * @param {unknown} [initialError] @returns {Promise<Session>}
+ */
 function showSignInForm(initialError) {
+  removeToken();
+  clearTabState();
+  sessionStorage.removeItem(SIGN_IN_ID_KEY);
+  pageSignInId = undefined;
   const tokenInput = createElement("input", {
     type: "password",
     required: true,

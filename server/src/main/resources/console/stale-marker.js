@@ -14,7 +14,7 @@ export function createStaleMarker(resultArea) {
     resultArea.classList.toggle("stale", isStale);
   }
 
-  return { element, setStale, isStale: () => !element.hidden };
+  return { element, setStale };
 }
 
 /** @param {unknown} error is about an earlier content of the form */

@@ -23,8 +23,12 @@ export function disableTabStateWrites() {
   isReadOnly = true;
 }
 
+/** Also removes the URL's fragment if the state holds that URL, and so keeps a newly opened link. */
 export function clearTabState() {
   for (const key of Object.keys(sessionStorage)) {
-    if (key.startsWith(KEY_PREFIX)) sessionStorage.removeItem(key);
+    if (!key.startsWith(KEY_PREFIX)) continue;
+    if (sessionStorage.getItem(key) === JSON.stringify(location.href))
+      history.replaceState(null, "", location.pathname);
+    sessionStorage.removeItem(key);
   }
 }
