@@ -1,3 +1,6 @@
+-- The cards of one letter share a number, and each keeps its own sender.
+SET KEYS BY ROW;
+
 INSERT INTO spreadsheet.correspondence (signature, written, author, author_uri, institution)
 SELECT c.number,
   FORMAT_TEXT('{}-{}-{}', PARSE_TEXT('{}.{}.{}', c.day, 3), PARSE_TEXT('{}.{}.{}', c.day, 2),

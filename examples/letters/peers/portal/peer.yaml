@@ -1,4 +1,6 @@
 tables: [repository, person, letter]
+# A letter has a row for each pair of a sender and an addressee.
+records: {letter: reference}
 searches:
   - title: Letters by a person
     sql: >-

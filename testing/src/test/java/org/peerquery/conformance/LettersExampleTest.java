@@ -79,24 +79,29 @@ final class LettersExampleTest {
 
   @Test
   void referenceFindsExactlyTheLettersThatTheCsvFilesAttributeToTheSender() throws IOException {
-    Set<String> expected = new TreeSet<>();
+    assertThat(evaluateQuestion(reference, BY_IDENTIFIER).rows())
+        .extracting(row -> row.get(0))
+        .hasSizeGreaterThan(1_000)
+        .containsExactlyInAnyOrderElementsOf(readReferences("gnd/" + FORSTER_GND));
+  }
+
+  /** Returns the letters of the CSV files whose {@code sender_ref} contains {@code senderText}. */
+  private static Set<String> readReferences(String senderText) throws IOException {
+    Set<String> references = new TreeSet<>();
     try (Stream<Path> files = Files.list(LETTERS)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".csv")).toList()) {
         try (CsvReader<NamedCsvRecord> rows = CsvReader.builder().ofNamedCsvRecord(file)) {
           rows.stream()
-              .filter(row -> row.getField("sender_ref").contains("gnd/" + FORSTER_GND))
+              .filter(row -> row.getField("sender_ref").contains(senderText))
               .forEach(
                   row ->
-                      expected.add(
+                      references.add(
                           file.getFileName().toString().replace(".csv", "/")
                               + row.getField("letter_id")));
         }
       }
     }
-    assertThat(evaluateQuestion(reference, BY_IDENTIFIER).rows())
-        .extracting(row -> row.get(0))
-        .hasSizeGreaterThan(1_000)
-        .containsExactlyInAnyOrderElementsOf(expected);
+    return references;
   }
 
   @Test
@@ -152,6 +157,8 @@ final class LettersExampleTest {
             .as("%s: %s", question, answer.path("unreached"))
             .isEqualTo("complete");
       }
+      assertThat(cluster.runQuery("portal", "SELECT COUNT(*) FROM letter", List.of()).path("rows"))
+          .hasToString("[[" + readReferences("").size() + "]]");
       JsonNode whole = askQuestion(cluster, BY_IDENTIFIER, reference);
       assertThat(whole.path("covered"))
           .filteredOn(peer -> peer.path("peer").asText().equals("register"))
