@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -159,14 +158,10 @@ final class SnapshotFetcher {
     return fetchFrom(source, target, store, List.of(), listener);
   }
 
-  /** An earlier release does not name the base, so the largest one stands for it. */
   private static @Nullable Snapshot findBase(MirrorProto.Transfer transfer, List<Snapshot> bases) {
     return bases.stream()
-        .filter(
-            base ->
-                transfer.getHasBase()
-                    && (transfer.getBaseId() == 0 || transfer.getBaseId() == base.getId()))
-        .max(Comparator.comparingLong(Snapshot::getByteCount))
+        .filter(base -> transfer.getHasBase() && transfer.getBaseId() == base.getId())
+        .findAny()
         .orElse(null);
   }
 

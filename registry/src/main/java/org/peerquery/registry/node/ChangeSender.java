@@ -4,7 +4,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -128,11 +127,7 @@ final class ChangeSender {
       }
       ChangeRequest request =
           new ChangeRequest(
-              requestId,
-              mayBeSaved,
-              command,
-              OptionalLong.of(ChangeRequest.NO_TOKEN),
-              seenVersions.getStamp());
+              requestId, mayBeSaved, command, ChangeRequest.NO_TOKEN, seenVersions.getStamp());
       List<Member> candidates = directory.getDirectory().listVoters();
       Member voter = leader != null ? leader : candidates.get(voterIndex++ % candidates.size());
       switch (sendAttempt(voter, request, change, deadline)) {
@@ -169,7 +164,6 @@ final class ChangeSender {
         "the change may or may not be saved, and repeating it is harmless: " + reason);
   }
 
-  /** A leader of release 0.2.0 issues no token, and saves the first message. */
   private ChangeReply sendAttempt(
       Member voter, ChangeRequest request, RunningChange change, Deadline deadline) {
     ChangeReply reply = sendOnce(voter, request.encodeRequest(), deadline);

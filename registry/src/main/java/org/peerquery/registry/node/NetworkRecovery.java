@@ -133,7 +133,7 @@ public final class NetworkRecovery {
 
   /**
    * Returns the reply of {@code member} to a fence with its own directory, which changes nothing.
-   * Release 0.2.0 has no other request for the marks of all voters.
+   * No other request returns the marks of all voters.
    */
   private static CompletableFuture<byte[]> fetchMarks(Transport transport, String member) {
     return sendRequest(transport, member, Protocol.DIRECTORY, Protocol.encodeEmptyRequest())

@@ -22,15 +22,14 @@ import org.peerquery.wire.Messages;
  * A command with the random id that all its retries share.
  *
  * @param hasPendingAttempt whether an earlier attempt had no known outcome, and may still arrive
- * @param fencingToken from the leader, or {@link #NO_TOKEN} to ask for one; empty in requests of
- *     release 0.2.0
+ * @param fencingToken from the leader, or {@link #NO_TOKEN} to ask for one
  * @param seen the newest state that the sender has seen
  */
 public record ChangeRequest(
     long requestId,
     boolean hasPendingAttempt,
     ChangeCommand command,
-    OptionalLong fencingToken,
+    long fencingToken,
     VersionStamp seen) {
   public static final long NO_TOKEN = 0;
 
@@ -38,7 +37,7 @@ public record ChangeRequest(
   public static final int MAX_BYTES = 2 << 20;
 
   public ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCommand command) {
-    this(requestId, hasPendingAttempt, command, OptionalLong.empty(), VersionStamp.NONE);
+    this(requestId, hasPendingAttempt, command, NO_TOKEN, VersionStamp.NONE);
   }
 
   public static ChangeRequest decodeRequest(byte[] payload) {
@@ -49,21 +48,18 @@ public record ChangeRequest(
         request.getRequestId(),
         request.getHasPendingAttempt(),
         decodeCommand(request),
-        request.hasFencingToken()
-            ? OptionalLong.of(request.getFencingToken())
-            : OptionalLong.empty(),
+        request.getFencingToken(),
         VersionStamp.fromProto(request.getSeen()));
   }
 
   public ChangeRequest replaceToken(long token) {
-    return new ChangeRequest(requestId, hasPendingAttempt, command, OptionalLong.of(token), seen);
+    return new ChangeRequest(requestId, hasPendingAttempt, command, token, seen);
   }
 
   public byte[] encodeRequest() {
-    RegistryProto.ChangeRequest.Builder request = encodeCommand();
-    fencingToken.ifPresent(request::setFencingToken);
     byte[] payload =
-        request
+        encodeCommand()
+            .setFencingToken(fencingToken)
             .setSeen(seen.toProto())
             .setRequestId(requestId)
             .setHasPendingAttempt(hasPendingAttempt)

@@ -79,8 +79,7 @@ final class ChangeProcessor {
     if (leadership == null) {
       return CompletableFuture.completedFuture(redirects.apply(false));
     }
-    long token = request.fencingToken().orElseGet(() -> tokens.issueToken(leadership.getTerm()));
-    if (token == ChangeRequest.NO_TOKEN) {
+    if (request.fencingToken() == ChangeRequest.NO_TOKEN) {
       return CompletableFuture.completedFuture(
           new ChangeReply.Retry(
               null,
@@ -88,8 +87,7 @@ final class ChangeProcessor {
               "the deadline passed before the change was sent with its token",
               tokens.issueToken(leadership.getTerm())));
     }
-    PendingChange change =
-        new PendingChange(message, request.replaceToken(token), new CompletableFuture<>());
+    PendingChange change = new PendingChange(message, request, new CompletableFuture<>());
     int byteCount = message.payload().length;
     unansweredChanges.add(change);
     var _ =

@@ -74,8 +74,8 @@ public final class DiskSpaceCheck {
   }
 
   /**
-   * Returns why {@code peer} could not store the log of {@code draft}, or null. A member of release
-   * 0.2.0 refuses the request, and passes.
+   * Returns why {@code peer} could not store the log of {@code draft}, or null. A member that does
+   * not answer passes.
    */
   @Nullable String findCandidateProblem(String peer, RegistryState draft) {
     long neededByteCount = 2 * draft.getTotalByteCount();

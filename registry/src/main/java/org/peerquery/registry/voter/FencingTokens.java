@@ -48,7 +48,7 @@ final class FencingTokens {
   boolean acceptChange(PendingChange change, int term, RegistryState state) {
     int[] slots = listKeys(change, state).stream().mapToInt(FencingTokens::getSlot).toArray();
     int barrierSlot = getSlot(new Change.Key(Change.Kind.REQUEST, change.getSender()));
-    long token = change.request().fencingToken().orElseThrow();
+    long token = change.request().fencingToken();
     long requestId = change.request().requestId();
     synchronized (this) {
       if (term != currentTerm

@@ -117,11 +117,16 @@ class MappingChangeTest {
     }
   }
 
-  private ChangeReply sendRequest(byte[] request) {
+  private ChangeReply sendRequest(ChangeRequest request) {
+    long token = ((ChangeReply.Retry) sendOnce(request)).fencingToken();
+    return sendOnce(request.replaceToken(token));
+  }
+
+  private ChangeReply sendOnce(ChangeRequest request) {
     return ChangeReply.decodeReply(
         network
             .getTransport("jena")
-            .sendRequest("voter", Protocol.CHANGE, request, createDeadline())
+            .sendRequest("voter", Protocol.CHANGE, request.encodeRequest(), createDeadline())
             .join());
   }
 
@@ -131,28 +136,24 @@ class MappingChangeTest {
     ChangeCommand deletion = new ChangeCommand.DeleteMapping("link", NO_VERSION);
     ChangeCommand conflictingPut =
         new ChangeCommand.PutMappings(Map.of("jena_to_bonn", COPY_SQL), NO_VERSION, false);
-    assertThat(sendRequest(new ChangeRequest(1, true, deletion).encodeRequest()))
+    assertThat(sendRequest(new ChangeRequest(1, true, deletion)))
         .isInstanceOf(ChangeReply.Saved.class);
-    ChangeReply refusal = sendRequest(new ChangeRequest(2, true, conflictingPut).encodeRequest());
+    ChangeReply refusal = sendRequest(new ChangeRequest(2, true, conflictingPut));
     assertThat(refusal).isInstanceOf(ChangeReply.Refused.class);
     bonn.deleteMapping("jena_to_bonn", NO_VERSION, createDeadline()).join();
     long version = putAtJena(COPY_SQL, NO_VERSION).join().version();
 
-    assertThat(sendRequest(new ChangeRequest(1, false, deletion).encodeRequest()))
+    assertThat(sendRequest(new ChangeRequest(1, false, deletion)))
         .isInstanceOf(ChangeReply.Saved.class);
-    assertThat(sendRequest(new ChangeRequest(2, false, conflictingPut).encodeRequest()))
-        .isEqualTo(refusal);
+    assertThat(sendRequest(new ChangeRequest(2, false, conflictingPut))).isEqualTo(refusal);
     assertThat(network.confirmVersion("jena")).isEqualTo(version);
   }
 
   @Test
   void appliesRetriedRequestAtMostOnce() {
-    byte[] request =
+    ChangeRequest request =
         new ChangeRequest(
-                7,
-                false,
-                new ChangeCommand.PutMappings(Map.of("link", COPY_SQL), NO_VERSION, false))
-            .encodeRequest();
+            7, false, new ChangeCommand.PutMappings(Map.of("link", COPY_SQL), NO_VERSION, false));
     Supplier<ChangeReply> send = () -> sendRequest(request);
     network.putEdit("jena", "bonn", 0);
     ChangeReply firstReply = send.get();

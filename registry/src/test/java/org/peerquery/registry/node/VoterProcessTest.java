@@ -48,7 +48,7 @@ class VoterProcessTest {
     }
   }
 
-  /** Returns the voter that saves a redundant change, which only the leader does. */
+  /** Returns the voter that issues a fencing token, which only the leader does. */
   private String awaitLeader(RegistryNetwork network) {
     byte[] request =
         new ChangeRequest(1, false, new ChangeCommand.PublishLayout(RegistryNetwork.LAYOUT))
@@ -66,7 +66,8 @@ class VoterProcessTest {
                           .thenApply(ChangeReply::decodeReply))
               .forEach(
                   (voter, reply) -> {
-                    if (reply instanceof ChangeReply.Saved) {
+                    if (reply instanceof ChangeReply.Retry retry
+                        && retry.fencingToken() != ChangeRequest.NO_TOKEN) {
                       leaders.add(voter);
                     }
                   });
