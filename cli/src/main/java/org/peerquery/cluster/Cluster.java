@@ -161,11 +161,13 @@ public final class Cluster implements AutoCloseable {
     }
     Optional<Peer> known = cluster.findPeer(name);
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
+    boolean hasNewDisk = !directory.getPeerState(name).hasServed();
+    boolean hasJoined = false;
     if (known.isEmpty()) {
       checkNotCopied(
           cluster,
           cluster.peers().stream().filter(peer -> isOnHost(peer, cluster.localHost())).toList());
-      joinNewPeer(cluster, name);
+      hasJoined = joinNewPeer(cluster, name);
     } else {
       checkNotCopied(cluster, List.of(known.get()));
     }
@@ -184,8 +186,17 @@ public final class Cluster implements AutoCloseable {
         throw createNameTakenError(name);
       }
       joinPeer(peer, invitation);
+      hasJoined = true;
       peer = restartPeer(name);
       phase = watcher.awaitRestart(peer);
+    }
+    if (phase == PeerPhase.SNAPSHOT_MISSING) {
+      // Under a name that has published, a new disk waits for a command, and this join is one.
+      if (hasJoined && hasNewDisk) {
+        requestFirstPublish(peer);
+      } else {
+        watcher.reportMissingSnapshot(peer);
+      }
     }
     if (!phase.isServing()) {
       log.accept(
@@ -417,7 +428,17 @@ public final class Cluster implements AutoCloseable {
     return configured.withProcess(process.pid(), state.path()).withRoles(roles);
   }
 
-  private void joinNewPeer(ClusterFile cluster, String name)
+  private void requestFirstPublish(Peer peer) throws IOException {
+    try {
+      client.publishSnapshot(peer);
+    } catch (PeerQueryException failure) {
+      log.accept("the first publish of peer '" + peer.name() + "' failed: " + failure.getMessage());
+      watcher.reportMissingSnapshot(peer);
+    }
+  }
+
+  /** Returns false if {@code name} was a member already. */
+  private boolean joinNewPeer(ClusterFile cluster, String name)
       throws IOException, InterruptedException {
     Catalog.openCatalog(
         PeerConfig.loadFile(
@@ -430,6 +451,7 @@ public final class Cluster implements AutoCloseable {
     } else {
       throw createNameTakenError(name);
     }
+    return invitation != null;
   }
 
   private PeerQueryException createNameTakenError(String name) {

@@ -35,6 +35,7 @@ final class ClusterClient implements AutoCloseable {
   /** A working peer answers a change within 30 s, and any other call of this class sooner. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(35);
 
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofDays(7);
   private static final long RETRY_MILLIS = 250;
 
   private final ClusterDirectory directory;
@@ -113,6 +114,11 @@ final class ClusterClient implements AutoCloseable {
       }
       throw exception;
     }
+  }
+
+  /** Returns once the snapshot is saved, which takes as long as the database needs. */
+  void publishSnapshot(ClusterFile.Peer peer) throws IOException {
+    getPeerClient(peer).withTimeout(PUBLISH_TIMEOUT).postJson("/v1/publish", Map.of());
   }
 
   /** Saves the bootstrap mappings that could not be compiled before the layouts were published. */

@@ -173,9 +173,6 @@ final class StartupWatcher {
     if (phase == PeerPhase.WARMING_UP) {
       phase = awaitSettled(peer, Deadline.afterMillis(RESTART_TIMEOUT_MILLIS));
     }
-    if (phase == PeerPhase.SNAPSHOT_MISSING) {
-      reportMissingSnapshot(peer);
-    }
     return Objects.requireNonNullElse(phase, PeerPhase.WAITING_FOR_REGISTRY);
   }
 
@@ -197,7 +194,7 @@ final class StartupWatcher {
     return phase != null && (phase.isServing() || phase == PeerPhase.NOT_MEMBER);
   }
 
-  private void reportMissingSnapshot(Peer peer) {
+  void reportMissingSnapshot(Peer peer) {
     log.accept(
         "peer '"
             + peer.name()

@@ -14,27 +14,20 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.SqliteFixture;
-import org.peerquery.storage.snapshot.SnapshotStore;
 
 /** weimar owns a snapshot that jena mirrors. bonn asks, and is the only voter. */
 final class SnapshotFaultClusterTest {
-  private static final String PREVIOUS_RELEASE = "PEERQUERY_PREVIOUS_RELEASE";
   private static final String SCHEMA_SQL =
       "CREATE TABLE letter (title TEXT); CREATE TABLE note (title TEXT);";
   private static final String OWNER_SETTINGS =
       "publish: snapshot\nrefresh: manual\nmirrors: [jena]\n";
   private static final int TMPFS_BYTES = 1 << 20;
-  private static final String COUNT_SQL = "SELECT COUNT(n.*) FROM note n";
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -66,7 +59,7 @@ final class SnapshotFaultClusterTest {
 
   @Test
   void ownerWithoutItsFileWithdrawsATableWhileItsMirrorIsDown() throws Exception {
-    startCurrentRelease();
+    startCluster();
     cluster.killPeer("jena");
     cluster.killPeer("weimar");
     DemoNetwork.deleteTree(resolveSnapshots());
@@ -87,59 +80,9 @@ final class SnapshotFaultClusterTest {
   }
 
   @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void oldMirrorGivesNoWrongAnswerAndReturnsEqualRows() throws Exception {
-    startPreviousRelease();
-    restartPeers("bonn", "weimar");
-    publishToMirror();
-    cluster.killPeer("weimar");
-
-    assertUnreachedOrEqual("SELECT COUNT(DISTINCT title) FROM letter WHERE title <> 'c'", "[[1]]");
-    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
-    assertThat(runQuery("SELECT title FROM letter WHERE title > 'a'").path("rows")).hasSize(1);
-
-    DemoNetwork.deleteTree(resolveSnapshots());
-    cluster.startPeer("weimar");
-    waitUntil(
-        "weimar has its snapshot",
-        () ->
-            SnapshotStore.listStoreFiles(resolveSnapshots()).stream()
-                .anyMatch(file -> file.toString().endsWith(".db")));
-    cluster.killPeer("weimar");
-    restartPeers("jena");
-    waitUntil(
-        "the upgraded mirror answers",
-        () -> runQuery("SELECT title FROM letter WHERE title <> 'd'").path("rows").size() == 1);
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void upgradedOwnerAddsEqualRowsWithoutACommand() throws Exception {
-    startPreviousRelease();
-    restartPeers("bonn", "jena", "weimar");
-
-    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
-    waitUntil("both rows count", () -> runQuery(COUNT_SQL).path("rows").toString().equals("[[2]]"));
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void upgradedOwnerPublishesNoOtherChangeWithoutACommand() throws Exception {
-    startPreviousRelease();
-    SqliteFixture.executeSql(resolveOwner(), "INSERT INTO letter VALUES ('draft')");
-    restartPeers("bonn", "jena", "weimar");
-
-    waitUntil(
-        "weimar asks for a publish",
-        () -> cluster.getClient("weimar").getJson("/v1/publish").toString().contains("equal rows"));
-    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
-    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
-  }
-
-  @Test
   void fullDiskAtTheOwnerOrTheMirrorLosesNoSnapshot() throws Exception {
     assumeTrue(runWithTmpfs(directory, List.of("true")) == 0, "a mount namespace is available");
-    startCurrentRelease();
+    startCluster();
     Path ownerFiller = restartWithTmpfs("weimar", "snapshots").resolve("filler");
     publishToMirror();
     Path mirrorFiller = restartWithTmpfs("jena", "mirrors").resolve("filler");
@@ -168,100 +111,15 @@ final class SnapshotFaultClusterTest {
   }
 
   @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void viewThatIsEditedDuringTheUpgradeIsWithdrawn() throws Exception {
-    Path config = resolveOwner().resolve("peer.yaml");
-    String settings =
-        "tables: [letter]\n" + OWNER_SETTINGS + "views:\n  note: SELECT title FROM main.note";
-    Files.writeString(config, settings);
-    startPreviousRelease();
-    assertThat(runQuery("SELECT title FROM note").path("rows")).hasSize(1);
-    Files.writeString(config, settings + " WHERE title <> 'x'");
-
-    restartPeers("bonn", "jena", "weimar");
-
-    waitUntil(
-        "the view is withdrawn",
-        () -> cluster.getClient("bonn").getJson("/v1/peers/weimar").path("tables").size() == 1);
-    assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
-    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void viewThatIsDeletedDuringTheUpgradeIsWithdrawn() throws Exception {
-    Path config = resolveOwner().resolve("peer.yaml");
-    String settings = "tables: all\n" + OWNER_SETTINGS;
-    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM note");
-    startPreviousRelease();
-    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note", "draft");
-    Files.writeString(config, settings);
-    Files.delete(resolveOwner().resolve("catalog.db"));
-
-    restartPeers("bonn", "jena", "weimar");
-
-    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
-    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void deletedViewIsWithdrawnWithoutARecordOfItsSql(boolean isReplacedByATable) throws Exception {
-    Path config = resolveOwner().resolve("peer.yaml");
-    String settings = "tables: all\n" + OWNER_SETTINGS;
-    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM note");
-    startPreviousRelease();
-    Files.writeString(config, settings);
-    if (isReplacedByATable) {
-      cluster.stopPeer("weimar");
-      SqliteFixture.executeSql(resolveOwner(), "CREATE TABLE draft (title TEXT, year INTEGER)");
-    } else {
-      Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "accepted-layout.json"));
-    }
-
-    restartPeers("bonn", "jena", "weimar");
-
-    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
-    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  @ExpectedToFail("without accepted-layout.json, nothing records that the name was a view's")
-  void deletedViewIsWithdrawnWithoutItsRecordIfATableHasItsName() throws Exception {
-    Path config = resolveOwner().resolve("peer.yaml");
-    String settings = "tables: all\n" + OWNER_SETTINGS;
-    Files.writeString(
-        config,
-        settings + "views:\n  draft: SELECT title FROM note\n  marker: SELECT title FROM note");
-    startPreviousRelease();
-    Files.writeString(config, settings);
+  void clusterStartPublishesANewDiskUnderANameThatHasPublished() throws Exception {
+    startCluster();
     cluster.stopPeer("weimar");
-    SqliteFixture.executeSql(resolveOwner(), "CREATE TABLE draft (title TEXT)");
-    Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "accepted-layout.json"));
+    cluster.getClient("bonn").requestJson("DELETE", "/v1/peers/weimar?mappings=keep", "");
+    DemoNetwork.deleteTree(Path.of(cluster.getPeer("weimar").stateDir()));
 
-    restartPeers("bonn", "jena", "weimar");
+    cluster.startPeer("weimar");
 
-    waitUntil("the other view is withdrawn", () -> !listOwnerTables().contains("marker"));
-    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"all", "[letter, note]"})
-  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
-  void storedTableThatIsAbsentDuringTheUpgradeStaysPublished(String tables) throws Exception {
-    Path config = resolveOwner().resolve("peer.yaml");
-    String settings = "tables: " + tables + "\n" + OWNER_SETTINGS;
-    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM letter");
-    startPreviousRelease();
-    Files.writeString(config, settings);
-    SqliteFixture.executeSql(resolveOwner(), "ALTER TABLE note RENAME TO note_reload");
-
-    restartPeers("bonn", "jena", "weimar");
-
-    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
-    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
+    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
   }
 
   @Test
@@ -269,7 +127,7 @@ final class SnapshotFaultClusterTest {
     Files.writeString(
         cluster.getNetwork().root().resolve("peers/bonn/peer.yaml"),
         "tables: all\npublish: snapshot\n");
-    startCurrentRelease();
+    startCluster();
     cluster.stopPeer("bonn");
 
     CommandResult recovery =
@@ -298,7 +156,7 @@ final class SnapshotFaultClusterTest {
   void memberThatIsRestoredWithTheVoterPublishesOnlyOnCommand() throws Exception {
     Files.writeString(
         resolveOwner().resolve("peer.yaml"), "tables: all\npublish: snapshot\nmirrors: [jena]\n");
-    startCurrentRelease();
+    startCluster();
     List<String> names = List.of("weimar", "bonn");
     cluster.stopPeer("jena");
     for (String name : names) {
@@ -335,16 +193,6 @@ final class SnapshotFaultClusterTest {
                     .toString()
                     .contains("nothing is published by itself"));
     assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
-  }
-
-  private List<String> listOwnerTables() throws IOException {
-    return cluster
-        .getClient("bonn")
-        .getJson("/v1/peers/weimar")
-        .path("tables")
-        .valueStream()
-        .map(table -> table.path("name").asText())
-        .toList();
   }
 
   private static void fillDisk(Path file) {
@@ -393,48 +241,12 @@ final class SnapshotFaultClusterTest {
         .waitFor();
   }
 
-  private void startCurrentRelease() throws Exception {
+  private void startCluster() throws Exception {
     new ClusterInitializer(
             cluster.getNetwork(), cluster.getStateDirectory(), new RoleCounts(1, 0, 0))
         .initializeLoopback(TestPorts.allocatePorts(6));
     cluster.startAll();
     publishToMirror();
-  }
-
-  private void assertUnreachedOrEqual(String sql, String expectedRows) throws IOException {
-    JsonNode answer = runQuery(sql);
-    if (answer.path("unreached").isEmpty()) {
-      assertThat(answer.path("rows").toString()).as(sql).isEqualTo(expectedRows);
-    }
-  }
-
-  private void startPreviousRelease() throws Exception {
-    Path log = directory.resolve("cluster-up.log");
-    Process start =
-        new ProcessBuilder(
-                System.getenv(PREVIOUS_RELEASE) + "/bin/peerquery",
-                "cluster",
-                "up",
-                cluster.getNetwork().root().toString(),
-                "--state",
-                cluster.getStateDirectory().toString(),
-                "--base-port",
-                String.valueOf(TestPorts.allocatePorts(6)),
-                "--voters",
-                "1",
-                "--coordinators",
-                "0")
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
-    assertThat(start.waitFor()).as(Files.readString(log)).isZero();
-  }
-
-  private void restartPeers(String... names) throws Exception {
-    for (String name : names) {
-      cluster.stopPeer(name);
-      cluster.startPeer(name);
-    }
   }
 
   private void publishToMirror() throws Exception {

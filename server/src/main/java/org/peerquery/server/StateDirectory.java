@@ -23,6 +23,7 @@ import org.peerquery.server.http.Tokens;
 /** The files in a peer's state directory that identify it. The registry adds its own. */
 public record StateDirectory(Path path) {
   private static final String SETTINGS_FILE = "peer.properties";
+  private static final String ACCEPTED_LAYOUT_FILE = "accepted-layout.json";
   private static final String IDENTITY_FILE = "identity.pem";
   private static final String HTTPS_IDENTITY_FILE = "https.pem";
   public static final String QUERY_TOKEN_FILE = "query.token";
@@ -112,7 +113,7 @@ public record StateDirectory(Path path) {
   }
 
   AcceptedLayoutFile getAcceptedLayoutFile() {
-    return new AcceptedLayoutFile(path.resolve("accepted-layout.json"));
+    return new AcceptedLayoutFile(path.resolve(ACCEPTED_LAYOUT_FILE));
   }
 
   Path getPersonalTokensFile() {
@@ -125,6 +126,11 @@ public record StateDirectory(Path path) {
 
   Path getSnapshotDirectory() {
     return path.resolve("snapshots");
+  }
+
+  /** Returns whether a member has accepted a layout or sent a publish from this directory. */
+  public boolean hasServed() {
+    return Files.exists(path.resolve(ACCEPTED_LAYOUT_FILE)) || Files.exists(getPublishLogFile());
   }
 
   Path getPublishLogFile() {
