@@ -13,15 +13,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
-import org.peerquery.TestPorts;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.SqliteFixture;
 
 /**
- * Starts the demo network with the release in the directory {@code PEERQUERY_PREVIOUS_RELEASE}, and
- * restarts one peer after another with this build. See docs/wire-format.md.
+ * Starts the demo network with the previous release, and restarts one peer after another with this
+ * build. See docs/wire-format.md.
  */
-@EnabledIfEnvironmentVariable(named = "PEERQUERY_PREVIOUS_RELEASE", matches = ".+")
+@EnabledIfEnvironmentVariable(named = PreviousRelease.VARIABLE, matches = ".+")
 final class RollingUpgradeTest {
   private static final String SQL = "SELECT title FROM document WHERE year < ? ORDER BY title";
 
@@ -36,25 +35,7 @@ final class RollingUpgradeTest {
     Path stateDirectory = directory.resolve("state");
     List<String> names = List.copyOf(network.peerConfigFiles().keySet());
     try (TestCluster cluster = new TestCluster(network, stateDirectory)) {
-      Path log = directory.resolve("cluster-up.log");
-      Process start =
-          new ProcessBuilder(
-                  System.getenv("PEERQUERY_PREVIOUS_RELEASE") + "/bin/peerquery",
-                  "cluster",
-                  "up",
-                  network.root().toString(),
-                  "--state",
-                  stateDirectory.toString(),
-                  "--base-port",
-                  String.valueOf(TestPorts.allocatePorts(2 * names.size())),
-                  "--publish",
-                  "snapshot",
-                  "--mirrors",
-                  "2")
-              .redirectErrorStream(true)
-              .redirectOutput(log.toFile())
-              .start();
-      assertThat(start.waitFor()).as(Files.readString(log)).isZero();
+      PreviousRelease.startCluster(cluster, "--publish snapshot --mirrors 2");
       JsonNode expectedRows = requestRows(cluster);
       assertThat(expectedRows).isNotEmpty();
       String personalToken =

@@ -11,6 +11,17 @@ public interface AddressBook {
   /** Returns all members, sorted by name. The instance changes only when the members do. */
   List<Member> listMembers();
 
+  /** Returns the network's minimum release. See {@link Releases#getMinimum}. */
+  default int getMinimumRelease() {
+    return Releases.getMinimum(listMembers());
+  }
+
+  /** Returns whether {@code name} is a member below the network's minimum release. */
+  default boolean isOutdated(String name) {
+    Member member = findMember(name);
+    return member != null && member.releaseNumber() < getMinimumRelease();
+  }
+
   /** Runs {@code listener} after each change of the members, on any thread. */
   void addChangeListener(Runnable listener);
 

@@ -25,4 +25,19 @@ public final class Releases {
     int minimum = getMinimum(members);
     return members.stream().filter(member -> member.releaseNumber() >= minimum).toList();
   }
+
+  /**
+   * Lists the holders of {@code role} that are used in it. Those below the minimum release are not,
+   * unless the network would otherwise have no coordinator.
+   */
+  public static List<String> listActiveHolders(List<Member> members, Role role) {
+    List<String> currentHolders = listHolders(listCurrentMembers(members), role);
+    return currentHolders.isEmpty() && role == Role.COORDINATOR
+        ? listHolders(members, role)
+        : currentHolders;
+  }
+
+  private static List<String> listHolders(List<Member> members, Role role) {
+    return members.stream().filter(member -> member.hasRole(role)).map(Member::name).toList();
+  }
 }

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.AddressBook;
-import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /**
@@ -82,9 +82,7 @@ final class CoordinatorRanking {
   /** Orders the coordinators that {@code addressBook} lists now, and returns them. */
   synchronized List<String> updateMembers(AddressBook addressBook) {
     coordinators =
-        addressBook.listMembers().stream()
-            .filter(member -> member.hasRole(Role.COORDINATOR))
-            .map(Member::name)
+        Releases.listActiveHolders(addressBook.listMembers(), Role.COORDINATOR).stream()
             .sorted(
                 Comparator.comparing((String name) -> !name.equals(asker))
                     .thenComparingLong(name -> computeScore(asker, name)))

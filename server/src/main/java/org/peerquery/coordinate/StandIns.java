@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /**
@@ -34,7 +35,7 @@ final class StandIns {
   }
 
   static @Nullable String chooseStandIn(AddressBook addressBook, Predicate<String> isEligible) {
-    return addressBook.listMembers().stream()
+    return Releases.listCurrentMembers(addressBook.listMembers()).stream()
         .filter(member -> !member.hasRole(Role.COORDINATOR))
         .sorted(PREFERENCE.reversed())
         .map(Member::name)

@@ -32,6 +32,11 @@ public interface Dispatcher {
     return Map.of();
   }
 
+  /** Returns whether {@code peer} is below the network's minimum release. */
+  default boolean isOutdated(String peer) {
+    return false;
+  }
+
   /** Starts, without blocking, the work for a query that has arrived and has no plan yet. */
   default void prepareQuery() {}
 

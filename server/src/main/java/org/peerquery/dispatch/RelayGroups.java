@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /**
@@ -31,8 +32,7 @@ final class RelayGroups {
 
   RelayGroups(List<Member> members) {
     this.members = members;
-    this.relays =
-        members.stream().filter(member -> member.hasRole(Role.RELAY)).map(Member::name).toList();
+    this.relays = Releases.listActiveHolders(members, Role.RELAY);
     this.relayHashes = relays.stream().mapToLong(relay -> mixBits(relay.hashCode())).toArray();
     if (!relays.isEmpty()) {
       assignPeers();
@@ -94,7 +94,7 @@ final class RelayGroups {
       peerCounts[relay] = 1;
     }
     for (Member member : members) {
-      if (!member.hasRole(Role.RELAY)) {
+      if (!primaryRelays.containsKey(member.name())) {
         int relay = findHighestScore(member.name(), fullRelays);
         primaryRelays.put(member.name(), relay);
         fullRelays.set(relay, ++peerCounts[relay] >= capacity);

@@ -33,9 +33,9 @@ import org.peerquery.reach.TableReach;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.transport.AddressBook;
-import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 
@@ -136,9 +136,7 @@ public final class CheckService {
 
   private String chooseChecker() {
     List<String> coordinators =
-        addressBook.listMembers().stream()
-            .filter(member -> member.hasRole(Role.COORDINATOR))
-            .map(Member::name)
+        Releases.listActiveHolders(addressBook.listMembers(), Role.COORDINATOR).stream()
             .filter(name -> !transport.isSuspected(name))
             .toList();
     String self = transport.getLocalName();

@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Aggregation;
@@ -68,17 +71,28 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
   /**
    * Adds the peers' counts to {@code aggregator} and returns true, unless they may overlap.
    *
+   * @param isOutdated selects the peers that compute no count, and send their rows instead
    * @param rowEvaluator returns the query's input rows under another plan of the root goal
    */
   boolean collectCounts(
       Execution execution,
       Aggregator aggregator,
+      Predicate<String> isOutdated,
       Function<GoalPlan, List<SourcedRow>> rowEvaluator) {
     Filters filters =
         JoinState.startJoin(execution, join, Filters.NONE).getFilters(join.components().getFirst());
+    Map<Boolean, List<PeerSubquery>> subqueriesByOutdated =
+        goalPlan.subqueries().stream()
+            .collect(Collectors.partitioningBy(subquery -> isOutdated.test(subquery.peer())));
+    List<PeerSubquery> uncountedSubqueries = subqueriesByOutdated.getOrDefault(true, List.of());
+    // The dispatcher recognizes a cached plan by its list instance.
+    List<PeerSubquery> countedSubqueries =
+        uncountedSubqueries.isEmpty()
+            ? goalPlan.subqueries()
+            : subqueriesByOutdated.getOrDefault(false, List.of());
     SourcedRows counts = new SourcedRows();
     execution.awaitFuture(
-        RowFetch.fetchCounts(execution, goalPlan.subqueries(), filters, count, counts));
+        RowFetch.fetchCounts(execution, countedSubqueries, filters, count, counts));
     Set<String> countedPeers = new HashSet<>();
     for (Map.Entry<Row, BitSet> entry : counts.getEntries()) {
       List<String> senders = execution.listPeers(entry.getValue());
@@ -96,20 +110,21 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
         return false;
       }
     }
-    if (!uncountedGoals.isEmpty()) {
-      List<SourcedRow> codeRows =
+    if (!uncountedGoals.isEmpty() || !uncountedSubqueries.isEmpty()) {
+      List<SourcedRow> uncountedRows =
           rowEvaluator.apply(
               new GoalPlan(
-                  List.of(),
+                  uncountedSubqueries,
                   List.of(),
                   List.of(),
                   List.of(),
                   goalPlan.statistics(),
                   uncountedGoals));
-      if (!codeRows.stream().allMatch(row -> aggregator.hasUncountedRecord(row, countedPeers))) {
+      if (!uncountedRows.stream()
+          .allMatch(row -> aggregator.hasUncountedRecord(row, countedPeers))) {
         return false;
       }
-      aggregator.addRows(codeRows, execution::checkAnswerDeadline);
+      aggregator.addRows(uncountedRows, execution::checkAnswerDeadline);
     }
     counts.getEntries().forEach(entry -> aggregator.addCount(entry.getKey(), entry.getValue()));
     return true;

@@ -14,6 +14,7 @@ import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Transport;
 
 /** Finds running members that have the capacity for a copy. Methods block. Thread-safe. */
@@ -63,9 +64,13 @@ final class MirrorChooser {
     return Stream.concat(chosen.stream(), fallbacks.stream()).limit(Math.max(0, count)).toList();
   }
 
-  /** Lists the members outside {@code excluded} whose offer is large enough, running or not. */
+  boolean isOutdated(String member) {
+    return addressBook.isOutdated(member);
+  }
+
+  /** Lists the current members outside {@code excluded} with a large enough offer, up or down. */
   List<String> listCandidates(SnapshotFetcher.Target target, List<String> excluded) {
-    return addressBook.listMembers().stream()
+    return Releases.listCurrentMembers(addressBook.listMembers()).stream()
         .filter(member -> member.mirrorCapacityBytes() > target.byteCount())
         .map(Member::name)
         .filter(name -> !name.equals(target.owner()) && !excluded.contains(name))

@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the assigned mirrors of a snapshot complete: it adds missing ones, and replaces those that
- * the network chose and that have failed for {@link MirrorSettings#lossMillis}. The owner does
- * that, and while it is down the first running holder. Not thread-safe.
+ * the network chose and that have failed, or been below the minimum release, for {@link
+ * MirrorSettings#lossMillis}. The owner does that, and while it is down the first running holder.
+ * Not thread-safe.
  *
  * <p>A replaced mirror erases its copy. So only a member that holds the snapshot replaces one, and
  * the last holder stays assigned, beyond the target count, until another mirror has a copy.
@@ -146,7 +147,10 @@ final class MirrorSupervisor {
         chooser.probeMembers(SnapshotFetcher.Target.fromManifest(manifest), others);
     List<String> lost = new ArrayList<>();
     for (String mirror : others) {
-      if (!replies.getOrDefault(mirror, MirrorProto.ProbeReply.getDefaultInstance()).getCanHold()) {
+      if (chooser.isOutdated(mirror)
+          || !replies
+              .getOrDefault(mirror, MirrorProto.ProbeReply.getDefaultInstance())
+              .getCanHold()) {
         Assignment assignment = new Assignment(manifest.member(), mirror);
         Deadline deadline =
             earlierDeadlines.getOrDefault(assignment, Deadline.afterMillis(settings.lossMillis()));

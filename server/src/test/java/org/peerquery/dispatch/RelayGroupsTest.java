@@ -31,6 +31,19 @@ class RelayGroupsTest {
   private final RelayGroups groups = new RelayGroups(members);
 
   @Test
+  void relayBelowTheMinimumReleaseIsAnOrdinaryPeer() {
+    RelayGroups mixed =
+        new RelayGroups(
+            List.of(
+                new Member("bonn", "localhost", 1, Set.of(Role.VOTER, Role.RELAY), ""),
+                new Member("jena", "localhost", 2, Set.of(Role.RELAY), "")
+                    .replaceReleaseNumber(0)));
+
+    assertThat(mixed.getRelays()).containsExactly("bonn");
+    assertThat(mixed.listServedPeers("bonn")).containsExactlyInAnyOrder("bonn", "jena");
+  }
+
+  @Test
   void groupsAreBalancedAndContainTheirRelay() {
     assertThat(
             members.stream()

@@ -22,6 +22,7 @@ import org.peerquery.registry.upgrade.Version1Files;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /**
@@ -59,13 +60,17 @@ public final class MemberDirectory implements AddressBook {
       Member saved, Member moved, boolean isFirstHand, @Nullable Deadline expiry) {}
 
   private record Index(
-      Directory directory, Map<String, Member> membersByName, List<String> voters) {
+      Directory directory,
+      Map<String, Member> membersByName,
+      List<String> voters,
+      int minimumRelease) {
     Index(Directory directory) {
       this(
           directory,
           directory.members().stream()
               .collect(Collectors.toUnmodifiableMap(Member::name, member -> member)),
-          directory.listVoters().stream().map(Member::name).toList());
+          directory.listVoters().stream().map(Member::name).toList(),
+          Releases.getMinimum(directory.members()));
     }
   }
 
@@ -164,6 +169,11 @@ public final class MemberDirectory implements AddressBook {
   @Override
   public List<Member> listMembers() {
     return index.directory.members();
+  }
+
+  @Override
+  public int getMinimumRelease() {
+    return index.minimumRelease;
   }
 
   @Override

@@ -42,7 +42,7 @@ final class RoleKeeper {
   private final QuorumReader quorumReader;
   private final ChangeSender sender;
 
-  /** When each holder that has failed all its recent probes counts as lost. */
+  /** When each holder that has failed all its recent probes, or is outdated, counts as lost. */
   private final Map<Assignment, Deadline> outages = new HashMap<>();
 
   /**
@@ -146,6 +146,7 @@ final class RoleKeeper {
       Assignment assignment = new Assignment(holder, role);
       if (status != null
           && !pendingHolders.contains(holder)
+          && !members.isOutdated(holder)
           && (role != Role.VOTER || (status.canConfirm() && status.hasLeader()))) {
         outages.remove(assignment);
       } else if (outages
