@@ -9,11 +9,29 @@ import org.peerquery.storage.snapshot.StoredCells;
 
 /** A stored column with its published type and the values that stand for NULL. */
 public record PublishedColumn(
-    StoredColumn stored, ValueType type, Set<Object> nullValues, ProbeMethod probeMethod) {
+    StoredColumn stored,
+    ValueType type,
+    Set<Object> nullValues,
+    ProbeMethod probeMethod,
+    SpellingMap spellings) {
+  public PublishedColumn(
+      StoredColumn stored, ValueType type, Set<Object> nullValues, ProbeMethod probeMethod) {
+    this(stored, type, nullValues, probeMethod, SpellingMap.EMPTY);
+  }
+
+  PublishedColumn withSpellings(SpellingMap map) {
+    return new PublishedColumn(stored, type, nullValues, probeMethod, map);
+  }
+
   /** Returns the cell for a value that a {@code Cursor} read. */
   public @Nullable Object convertValue(@Nullable Object storedValue) {
     Object value = storedValue == null ? null : convertOrReject(storedValue);
-    return value == null || (!nullValues.isEmpty() && nullValues.contains(value)) ? null : value;
+    if (value == null || (!nullValues.isEmpty() && nullValues.contains(value))) {
+      return null;
+    }
+    return !spellings.isEmpty() && value instanceof String text
+        ? spellings.getPublishedSpelling(text)
+        : value;
   }
 
   /** Returns null if {@code storedValue} is invalid for the column's type. */

@@ -13,6 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /** Helpers for statements outside the subquery path. */
 public final class Jdbc {
+  private static final int FETCH_SIZE = 512;
+
   private Jdbc() {}
 
   /** Returns all rows as text, with an empty string for NULL. */
@@ -30,6 +32,23 @@ public final class Jdbc {
           rows.add(row);
         }
         return rows;
+      }
+    }
+  }
+
+  /** Implements {@link SqlReader#visitRows}. */
+  public static void visitRows(Connection connection, String sql, SqlReader.RowVisitor visitor)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setFetchSize(FETCH_SIZE);
+      try (ResultSet results = statement.executeQuery()) {
+        @Nullable String[] cells = new String[results.getMetaData().getColumnCount()];
+        while (results.next()) {
+          for (int index = 0; index < cells.length; index++) {
+            cells[index] = results.getString(index + 1);
+          }
+          visitor.visitRow(cells);
+        }
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -57,6 +58,24 @@ public final class ProbePlanner {
    * nor NFD. A text with many spellings then needs no search by prefix, which can be a scan.
    */
   public static List<Probe> planProbes(
+      PublishedColumn column, int columnIndex, Domain domain, boolean needsMixedSpellings) {
+    List<Probe> probes = planStoredProbes(column, columnIndex, domain, needsMixedSpellings);
+    if (column.spellings().isEmpty() || probes.equals(SCAN)) {
+      return probes;
+    }
+    Domain otherSpellings = Domain.ofPoints(column.spellings().listStoredSpellings(domain));
+    if (otherSpellings.isEmpty()) {
+      return probes;
+    }
+    List<Probe> otherProbes =
+        planStoredProbes(column, columnIndex, otherSpellings, needsMixedSpellings);
+    return otherProbes.equals(SCAN)
+        ? SCAN
+        : Stream.concat(probes.stream(), otherProbes.stream()).toList();
+  }
+
+  /** Plans the probes for the rows whose value is in {@code domain} before any respelling. */
+  private static List<Probe> planStoredProbes(
       PublishedColumn column, int columnIndex, Domain domain, boolean needsMixedSpellings) {
     List<Probe> periodProbes = PeriodProbes.planProbes(column, columnIndex, domain);
     if (periodProbes != null) {

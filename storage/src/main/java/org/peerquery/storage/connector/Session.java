@@ -16,7 +16,7 @@ import org.peerquery.storage.catalog.SchemaReader;
  * A read-only connection that opens on demand and again after {@link #close}. Used by one thread at
  * a time.
  */
-public interface Session extends AutoCloseable {
+public interface Session extends AutoCloseable, SqlReader {
   /** A writer has invalidated the snapshot. */
   final class RewrittenException extends SQLTransientException {
     private static final long serialVersionUID = 1L;
@@ -135,6 +135,12 @@ public interface Session extends AutoCloseable {
    */
   default boolean passesKeyCheck(List<String> sqls) throws SQLException {
     return createSchemaReader().passesKeyCheck(sqls);
+  }
+
+  /** Requires that the tables of {@code sql} are prepared. */
+  @Override
+  default void visitRows(String sql, RowVisitor visitor) throws SQLException {
+    createSchemaReader().visitRows(sql, visitor);
   }
 
   /** Several cursors can be open at once. All must be closed before {@link #endSnapshot}. */

@@ -258,6 +258,13 @@ public final class ServerSession implements Session {
   }
 
   @Override
+  public void visitRows(String sql, RowVisitor visitor) throws SQLException {
+    spoolLastCursor();
+    hasUnvalidatedRows = true;
+    Jdbc.visitRows(getConnection(), sql, visitor);
+  }
+
+  @Override
   public void prepareTables(List<PublishedTable> tables) throws SQLException {
     readsVolatileTable = false;
     addTables(tables);
