@@ -38,6 +38,9 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
    */
   record RowColumn(int keyRowIndex, ColumnId id) {}
 
+  /** A source column that a rule writes to the column {@code target}. */
+  record Cell(ColumnId target, RowColumn source) {}
+
   /** Lists the outputs of {@code mapping} that could be uses, which are all but NULL. */
   static List<KeyUse> listOutputs(Mapping mapping) {
     List<KeyUse> uses = new ArrayList<>();
@@ -216,6 +219,26 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
   boolean writesRowKey(Layout targetLayout) {
     return targetLayout.tables().get(rule.targetTableIndex()).primaryKey().equals(List.of(column))
         || targetLayout.isNaturalKey(getTargetColumn());
+  }
+
+  /** Returns whether the rule writes this key as that of a row which refers to no other by it. */
+  boolean createsRecord(Layout targetLayout) {
+    return writesRowKey(targetLayout) && targetLayout.findReference(getTargetColumn()) == null;
+  }
+
+  /** Returns the cells that the rule fills from source columns other than those of this key. */
+  Set<Cell> collectWrittenCells() {
+    List<Expression> attributes = listAttributes();
+    List<Expression> outputs = getSelect().outputs();
+    Set<Cell> cells = new HashSet<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      for (Expression.ColumnRef source : Expressions.listColumns(List.of(outputs.get(index)))) {
+        if (attributes.contains(source)) {
+          cells.add(new Cell(new ColumnId(rule.targetTableIndex(), index), locateColumn(source)));
+        }
+      }
+    }
+    return cells;
   }
 
   /**

@@ -3,7 +3,9 @@ package org.peerquery.keys;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
 
 /** One label or natural key of a mapping, with the clause that applies to it. */
 public final class MappingKey {
@@ -31,6 +33,17 @@ public final class MappingKey {
     return label;
   }
 
+  /**
+   * Returns the label of {@code use}. Keys that stand for rows of different tables differ in it.
+   */
+  String formatLabel(KeyUse use) {
+    List<Integer> tableIndexes = use.listTableIndexes();
+    return clause == KeyClause.VALUE
+            || tableIndexes.equals(groups.getFirst().getFirst().listTableIndexes())
+        ? label
+        : label + "#tables" + tableIndexes;
+  }
+
   /** Returns {@code key 'label'} or {@code natural key table.column}, for messages. */
   public String getDescription() {
     return description;
@@ -46,6 +59,23 @@ public final class MappingKey {
    */
   public boolean isAmbiguous() {
     return ambiguous;
+  }
+
+  /** Returns the error for an {@link #isAmbiguous ambiguous} key of {@code mapping}. */
+  public String describeAmbiguity(Mapping mapping) {
+    String valueSetting =
+        "SET KEYS BY VALUE FOR " + description.replaceFirst("^(natural )?key ", "") + ";";
+    return "ambiguous_key: several rules make the "
+        + description
+        + " from shared columns that are no key of "
+        + mapping.source()
+        + ", and it would merge all source rows that agree on them, such as two letters with one shelfmark; "
+        + (mapping.keyMode() == KeyMode.BY_ROW
+            ? "SET KEYS BY ROW cannot apply, because the key is also made from other columns; there, join the row that is meant and make the key from the same columns of it, or use another label; if those rows are one record, add "
+                + valueSetting
+            : "begin the mapping with SET KEYS BY ROW; if each row is its own record and all uses of the key read the same columns, or with "
+                + valueSetting
+                + " if those rows are one record (SET KEYS BY VALUE; says so of every key)");
   }
 
   /** Returns the line of the first rule that makes it. */
@@ -65,6 +95,30 @@ public final class MappingKey {
   /** Returns its uses, grouped by the source expressions that they make it from. */
   List<List<KeyUse>> getGroups() {
     return groups;
+  }
+
+  /** Returns the clause 4 key of {@code uses}, which refer to the rows that this key stands for. */
+  MappingKey createReferringKey(List<KeyUse> uses, Layout targetLayout) {
+    return new MappingKey(
+        label + "#reference",
+        description,
+        KeyClause.VALUE,
+        false,
+        KeyUse.groupBySignature(KeyUse.unifyTypes(uses, targetLayout)));
+  }
+
+  /**
+   * Returns whether it has clause 2 or 3, and a join with one source row for each group yields its
+   * keys under distinct labels.
+   */
+  boolean canBeLookedUp() {
+    return (clause == KeyClause.ROW || clause == KeyClause.LOOKUP)
+        && groups.stream()
+                .map(group -> group.getFirst().findTableIndex())
+                .filter(tableIndex -> tableIndex >= 0)
+                .distinct()
+                .count()
+            == groups.size();
   }
 
   /** Returns this key as also made by {@code uses}, whose source rows meet only under clause 4. */

@@ -1,5 +1,6 @@
 package org.peerquery.model;
 
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -7,8 +8,9 @@ import java.util.Set;
  *
  * @param explicitNullColumns the target columns that the rule lists and sets to NULL, which
  *     therefore do not get their default
- * @param valueKeyColumns the target columns whose keys group by value whatever the other rules are,
- *     as they did before a layout change broke a rule of the mapping
+ * @param valueKeyColumns the target columns whose keys group by value whatever the other rules are:
+ *     those that {@code SET KEYS BY VALUE FOR} lists, and those that did so before a layout change
+ *     broke a rule of the mapping
  */
 public record Rule(
     int targetTableIndex,
@@ -27,6 +29,12 @@ public record Rule(
 
   public Rule(int targetTableIndex, Select select, int line) {
     this(targetTableIndex, select, line, Set.of());
+  }
+
+  public Rule addValueKeyColumns(Set<Integer> columns) {
+    Set<Integer> allColumns = new HashSet<>(valueKeyColumns);
+    allColumns.addAll(columns);
+    return new Rule(targetTableIndex, select, line, explicitNullColumns, allColumns);
   }
 
   public boolean listsColumn(int columnIndex) {

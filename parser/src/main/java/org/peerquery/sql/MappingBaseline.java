@@ -140,8 +140,7 @@ final class MappingBaseline {
                         == KeyClause.VALUE)
             .boxed()
             .collect(Collectors.toSet());
-    return new Rule(
-        rule.targetTableIndex(), rule.select(), rule.line(), rule.explicitNullColumns(), columns);
+    return rule.addValueKeyColumns(columns);
   }
 
   /**

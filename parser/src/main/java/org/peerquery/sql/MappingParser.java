@@ -33,7 +33,7 @@ public final class MappingParser {
   private static final String RULE_FORM =
       "INSERT INTO target.table (column, ...) SELECT ... FROM source.table";
   private static final String SETTINGS =
-      "SET JOIN SCOPE NETWORK; and either SET KEYS BY VALUE; or SET KEYS BY ROW;";
+      "SET JOIN SCOPE NETWORK; either SET KEYS BY VALUE; or SET KEYS BY ROW; and SET KEYS BY VALUE FOR 'label', table.column;";
 
   private static final Pattern ACCEPT_COMMENT =
       Pattern.compile("(?i)--\\h*+accept\\h*+:\\h*+(\\w{1,40}(?:\\h*+,\\h*+\\w{1,40}){0,8})");
@@ -43,7 +43,8 @@ public final class MappingParser {
   public record Endpoints(String source, String target) {}
 
   /** A mapping's first {@code INSERT}, and what the {@code SET} statements before it say. */
-  private record Header(boolean networkScope, KeyMode keyMode, SqlStatement firstRule) {}
+  private record Header(
+      boolean networkScope, KeyMode keyMode, ValueKeyList valueKeys, SqlStatement firstRule) {}
 
   /**
    * Receives each rule of a mapping. {@code binder} throws if the rule does not fit the layouts.
@@ -65,8 +66,9 @@ public final class MappingParser {
       Header header = readHeader(lexer);
       List<Rule> rules = new ArrayList<>();
       compileRules(name, header, lexer, layouts, (_, _, _, binder) -> rules.add(binder.get()));
-      return createMapping(name, sql, header, rules);
-
+      Mapping mapping = createMapping(name, sql, header, rules);
+      header.valueKeys().requireUsedEntries(rules, requireLayout(layouts, mapping.target(), 1));
+      return mapping;
     } catch (PeerQueryException e) {
       throw createMappingError("mapping '" + name + "', ", e);
     }
@@ -164,6 +166,7 @@ public final class MappingParser {
     SqlStatement statement = lexer.readStatement();
     boolean networkScope = false;
     KeyMode keyMode = KeyMode.DEFAULT;
+    ValueKeyList valueKeys = new ValueKeyList();
     for (;
         statement != null && statement.getUpperCaseImage(0).equals("SET");
         statement = lexer.readStatement()) {
@@ -177,6 +180,8 @@ public final class MappingParser {
         keyMode = KeyMode.BY_VALUE;
       } else if (text.equals("SET KEYS BY ROW") && keyMode == KeyMode.DEFAULT) {
         keyMode = KeyMode.BY_ROW;
+      } else if ((text + " ").startsWith(ValueKeyList.PREFIX + " ")) {
+        valueKeys.addStatement(statement);
       } else {
         throw createUnsupported(
             statement.getLine(),
@@ -188,7 +193,7 @@ public final class MappingParser {
     if (statement == null) {
       throw createInvalid(1, "the mapping has no rule; write " + RULE_FORM);
     }
-    return new Header(networkScope, keyMode, statement);
+    return new Header(networkScope, keyMode, valueKeys, statement);
   }
 
   private static void requireInsert(SqlStatement statement) {
@@ -257,19 +262,24 @@ public final class MappingParser {
               + endpoints.source()
               + "' is both source and target; map from another peer, or use a view in peer.yaml");
     }
+    Layout sourceLayout = requireLayout(layouts, endpoints.source(), firstLine);
+    Layout targetLayout = requireLayout(layouts, endpoints.target(), firstLine);
     RuleBinder binder =
-        new RuleBinder(
-            endpoints,
-            requireLayout(layouts, endpoints.source(), firstLine),
-            requireLayout(layouts, endpoints.target(), firstLine),
-            header.networkScope());
+        new RuleBinder(endpoints, sourceLayout, targetLayout, header.networkScope());
+    RuleConsumer markingConsumer =
+        (statement, target, line, rule) ->
+            consumer.acceptRule(
+                statement,
+                target,
+                line,
+                () -> header.valueKeys().markColumns(rule.get(), targetLayout));
     int ruleCount = 0;
     List<PeerQueryException> errors = new ArrayList<>();
     for (SqlStatement statement = header.firstRule();
         statement != null && errors.size() < MAX_ERROR_COUNT;
         statement = readNextStatement(lexer, errors)) {
       try {
-        ruleCount += compileStatement(statement, endpoints, binder, consumer);
+        ruleCount += compileStatement(statement, endpoints, binder, markingConsumer);
       } catch (PeerQueryException e) {
         if (e.getCode() == ErrorCode.TOO_LARGE) {
           throw e;

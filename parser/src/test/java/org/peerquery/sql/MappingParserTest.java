@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,39 @@ class MappingParserTest {
     assertThat(mapping.source()).isEqualTo("w");
     assertThat(mapping.rules().getFirst().select().outputs())
         .containsExactly(new ColumnRef(0, 1), new ColumnRef(0, 0));
+  }
+
+  @Test
+  void marksTheColumnsOfListedLabelsAndTargetColumns() {
+    String sql =
+        """
+        SET KEYS BY VALUE FOR 'it''s';
+        SET KEYS BY ROW;
+        set keys by value for DOCUMENT."title", document.key;
+        INSERT INTO b.document (id, key) SELECT MAKE_KEY('it''s', l.title), l.title FROM w.letter l;
+        INSERT INTO b.document (id, title) SELECT MAKE_KEY('other', l.title), l.title FROM w.letter l
+        """;
+    assertThat(parseMapping(sql).rules().stream().map(Rule::valueKeyColumns))
+        .containsExactly(Set.of(0, 3), Set.of(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "`` | cannot list",
+        "document.title, | cannot list",
+        "title | cannot list",
+        "b.document.title | cannot list",
+        "'letter' | no rule makes",
+        "document.year | no rule makes",
+        "letter.title | no rule makes"
+      })
+  void refusesAMalformedOrUnusedValueKey(String entries, String message) {
+    assertThatThrownBy(() -> parseMapping("SET KEYS BY VALUE FOR " + entries + ";" + COPY))
+        .isInstanceOf(PeerQueryException.class)
+        .hasMessageContaining(message);
   }
 
   @Test

@@ -23,19 +23,19 @@ import org.peerquery.model.Rule;
 final class KeyCheck {
   private KeyCheck() {}
 
-  /** Returns the ambiguous keys of {@code mapping} that {@code previous} did not have. */
+  /**
+   * Returns the ambiguous keys of {@code mapping}, unless it repeats {@code previous}. Only the
+   * first load of a network puts such a key in force.
+   */
   static List<Finding> findNewAmbiguousKeys(
       Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
-    List<MappingKey> keys = new ArrayList<>(listAmbiguousKeys(mapping, graph));
-    if (!keys.isEmpty()
-        && previous != null
-        && previous.source().equals(mapping.source())
-        && previous.keyMode() == mapping.keyMode()) {
-      for (MappingKey accepted : listAmbiguousKeys(previous, graph)) {
-        keys.removeIf(key -> key.getDescription().equals(accepted.getDescription()));
-      }
-    }
-    return keys.stream().map(key -> describeAmbiguousKey(mapping, key)).toList();
+    return mapping.equals(previous)
+        ? List.of()
+        : KeyClassifier.listAmbiguousKeys(
+                mapping, graph.getLayout(mapping.source()), graph.getLayout(mapping.target()))
+            .stream()
+            .map(key -> describeAmbiguousKey(mapping, key))
+            .toList();
   }
 
   /**
@@ -77,23 +77,9 @@ final class KeyCheck {
         mapping, graph.getLayout(mapping.source()), graph.getLayout(mapping.target()));
   }
 
-  private static List<MappingKey> listAmbiguousKeys(Mapping mapping, MappingGraph graph) {
-    return classifyKeys(mapping, graph).stream().filter(MappingKey::isAmbiguous).toList();
-  }
-
   private static Finding describeAmbiguousKey(Mapping mapping, MappingKey key) {
     return Finding.createAtLine(
-        Finding.Kind.AMBIGUOUS_KEY,
-        mapping.name(),
-        key.getLine(),
-        "ambiguous_key: several rules make the "
-            + key.getDescription()
-            + " from shared columns that are no key of "
-            + mapping.source()
-            + ", and it would merge all source rows that agree on them, such as two letters with one shelfmark; "
-            + (mapping.keyMode() == KeyMode.BY_ROW
-                ? "SET KEYS BY ROW cannot apply, because the key is also made from other columns; there, join the row that is meant and make the key from the same columns of it, or use another label; if those rows are one record, write SET KEYS BY VALUE; instead"
-                : "begin the mapping with SET KEYS BY VALUE; if those rows are one record, or with SET KEYS BY ROW; if each row is its own and all uses of the key read the same columns"));
+        Finding.Kind.AMBIGUOUS_KEY, mapping.name(), key.getLine(), key.describeAmbiguity(mapping));
   }
 
   private static boolean separatesEqualValues(

@@ -30,7 +30,13 @@ final class KeyCheckTest {
     assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS))
         .isInstanceOf(PeerQueryException.class)
         .hasMessageContainingAll(
-            "line 1", "ambiguous_key", "key 'item'", "SET KEYS BY VALUE;", "SET KEYS BY ROW;");
+            "line 1",
+            "ambiguous_key",
+            "key 'item'",
+            "SET KEYS BY VALUE;",
+            "SET KEYS BY ROW;",
+            "SET KEYS BY VALUE FOR 'item';");
+    assertThat(graph.saveMapping("SET KEYS BY VALUE FOR 'item';" + AMBIGUOUS)).isEmpty();
     assertThat(graph.saveMapping("SET KEYS BY ROW;" + AMBIGUOUS)).isEmpty();
     assertThat(graph.saveMapping("SET KEYS BY VALUE;" + AMBIGUOUS)).isEmpty();
     assertThat(graph.checkNetwork()).isEmpty();
@@ -108,15 +114,15 @@ final class KeyCheckTest {
   }
 
   @Test
-  void reportsAnAmbiguousKeyThatThePreviousVersionHad() {
+  void acceptsALoadedAmbiguousKeyOnlyInUnchangedRules() {
     // The refused mapping stays in the test graph, as one that was loaded without this check.
     assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS)).hasMessageContaining("ambiguous_key");
-    assertThat(graph.saveMapping(AMBIGUOUS.replace("Jena", "Gotha"))).isEmpty();
+    assertThat(graph.saveMapping(AMBIGUOUS)).isEmpty();
     assertThat(graph.checkNetwork())
         .extracting(Finding::kind)
         .containsExactly(Finding.Kind.AMBIGUOUS_KEY);
-    assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS.replace("'item'", "'other'")))
-        .hasMessageContaining("key 'other'");
+    assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS.replace("Jena", "Gotha")))
+        .hasMessageContaining("key 'item'");
   }
 
   @Test

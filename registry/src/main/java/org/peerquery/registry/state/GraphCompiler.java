@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyClassifier;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
@@ -35,29 +36,32 @@ public final class GraphCompiler {
   /** Parses a new text against the current layouts of {@code state}, or throws its error. */
   public Map<String, Mapping> parseMappings(RegistryState state, Map<String, String> sqlByName) {
     Map<String, Mapping> mappings = new TreeMap<>();
-    for (Supplier<Mapping> result :
+    for (Supplier<CompiledMapping> result :
         mapInParallel(
             List.copyOf(new TreeMap<>(sqlByName).entrySet()),
             entry -> parseMapping(entry.getKey(), entry.getValue(), state))) {
-      Mapping mapping = result.get();
+      CompiledMapping compiled = result.get();
+      Mapping mapping = Objects.requireNonNull(compiled.fitted().mapping());
       mappings.put(mapping.name(), mapping);
-      cache.put(
-          mapping.name(),
-          new CompiledMapping(
-              Objects.requireNonNull(sqlByName.get(mapping.name())),
-              state.findLayout(mapping.source()),
-              state.findLayout(mapping.target()),
-              Baseline.NONE,
-              new FittedMapping(mapping, null)));
+      cache.put(mapping.name(), compiled);
     }
     return mappings;
   }
 
   /** Defers an error, so that the one of the first mapping by name is thrown. */
-  private static Supplier<Mapping> parseMapping(String name, String sql, RegistryState state) {
+  private static Supplier<CompiledMapping> parseMapping(
+      String name, String sql, RegistryState state) {
     try {
       Mapping mapping = MappingParser.parseMapping(name, sql, state::findLayout);
-      return () -> mapping;
+      CompiledMapping compiled =
+          new CompiledMapping(
+              sql,
+              state.findLayout(mapping.source()),
+              state.findLayout(mapping.target()),
+              Baseline.NONE,
+              new FittedMapping(mapping, null),
+              findKeyProblem(mapping, state::findLayout));
+      return () -> compiled;
     } catch (PeerQueryException e) {
       return () -> {
         throw e;
@@ -67,21 +71,30 @@ public final class GraphCompiler {
 
   /**
    * Compiles {@code version}. The rules that no longer fit, or that close a refused cycle, become a
-   * {@link BrokenMapping}. A mapping that an administrator suspended is absent.
+   * {@link BrokenMapping}. So does a mapping with an ambiguous key, unless the network was created
+   * with it. A mapping that an administrator suspended is absent.
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
-    return compileGraph(state, version, new BaselineFinder(state, version), Set.of());
+    return compileGraph(state, version, version, new BaselineFinder(state, version), Set.of());
   }
 
-  /** The mappings of {@code changedPeers} are compared with their baselines, as broken ones are. */
+  /**
+   * The mappings of {@code changedPeers} are compared with their baselines, as broken ones are.
+   * Those after {@code savedVersion} keep their ambiguous keys, for the checks of their save.
+   */
   private MappingGraph compileGraph(
-      RegistryState state, long version, BaselineFinder finder, Set<String> changedPeers) {
+      RegistryState state,
+      long version,
+      long savedVersion,
+      BaselineFinder finder,
+      Set<String> changedPeers) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     Set<String> members = new HashSet<>();
     List<Change.MappingChange> changes = new ArrayList<>();
     Map<String, String> cycles = new HashMap<>();
     Set<String> brokenNames = new HashSet<>();
     Set<String> preUpgradeMappings = new HashSet<>();
+    Set<String> editedNames = new HashSet<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
         layouts.put(change.peer(), Objects.requireNonNull(change.layout()));
@@ -90,6 +103,9 @@ public final class GraphCompiler {
       } else if (revision.change() instanceof Change.MappingChange change
           && !change.isSuspended()) {
         changes.add(change);
+        if (revision.version() > 1 && revision.version() <= savedVersion) {
+          editedNames.add(change.name());
+        }
         if (revision.isFromFormat1()) {
           preUpgradeMappings.add(change.name());
         }
@@ -132,12 +148,19 @@ public final class GraphCompiler {
     SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
     for (Change.MappingChange change : changes) {
       String name = change.name();
-      String cycle = cycles.get(name);
+      CompiledMapping compiled = Objects.requireNonNull(compiledByName.get(name));
+      String problem = cycles.get(name);
+      if (problem == null
+          && compiled.keyProblem() != null
+          && editedNames.contains(name)
+          && !DeferredMappings.isDeferred(state, change.target(), name, compiled.sql())) {
+        problem = compiled.keyProblem();
+      }
       FittedMapping fitted =
-          cycle == null
-              ? Objects.requireNonNull(compiledByName.get(name)).fitted()
+          problem == null
+              ? compiled.fitted()
               : new FittedMapping(
-                  null, new BrokenMapping(name, change.source(), change.target(), cycle));
+                  null, new BrokenMapping(name, change.source(), change.target(), problem));
       Optional.ofNullable(fitted.mapping()).ifPresent(mapping -> mappings.put(name, mapping));
       Optional.ofNullable(fitted.broken()).ifPresent(broken -> brokenMappings.put(name, broken));
     }
@@ -157,6 +180,7 @@ public final class GraphCompiler {
     return compileGraph(
         draft,
         draft.getVersion(),
+        state.getVersion(),
         new BaselineFinder(state, state.getVersion()),
         changes.stream()
             .filter(Change.LayoutChange.class::isInstance)
@@ -172,22 +196,54 @@ public final class GraphCompiler {
   private static CompiledMapping compileMapping(
       Change.MappingChange change, Map<String, Layout> layouts, Baseline baseline) {
     String sql = Objects.requireNonNull(change.sql());
+    var endpoints = new MappingParser.Endpoints(change.source(), change.target());
+    FittedMapping fitted =
+        baseline.isRetained()
+            ? MappingParser.fitMapping(
+                change.name(), sql, endpoints, layouts::get, baseline.layouts()::get)
+            : new FittedMapping(
+                null,
+                BrokenMapping.createWithoutBaseline(
+                    change.name(), change.source(), change.target()));
+    String keyProblem = findKeyProblem(fitted.mapping(), layouts::get);
+    if (keyProblem == null && fitted.broken() != null && fitted.mapping() != null) {
+      // The remaining rules keep the baseline's grouping by value, as if it were declared.
+      Function<String, @Nullable Layout> baselineLayouts = baseline.layouts()::get;
+      keyProblem =
+          findKeyProblem(
+              MappingParser.fitMapping(change.name(), sql, endpoints, baselineLayouts).mapping(),
+              baselineLayouts);
+    }
     return new CompiledMapping(
         sql,
         layouts.get(change.source()),
         layouts.get(change.target()),
         baseline,
-        baseline.isRetained()
-            ? MappingParser.fitMapping(
-                change.name(),
-                sql,
-                new MappingParser.Endpoints(change.source(), change.target()),
-                layouts::get,
-                baseline.layouts()::get)
-            : new FittedMapping(
-                null,
-                BrokenMapping.createWithoutBaseline(
-                    change.name(), change.source(), change.target())));
+        fitted,
+        keyProblem);
+  }
+
+  /** Returns the error of the first ambiguous key of {@code mapping}, or null without one. */
+  public static @Nullable String findKeyProblem(
+      @Nullable Mapping mapping, Function<String, @Nullable Layout> layouts) {
+    if (mapping == null) {
+      return null;
+    }
+    return KeyClassifier.listAmbiguousKeys(
+            mapping,
+            Objects.requireNonNull(layouts.apply(mapping.source())),
+            Objects.requireNonNull(layouts.apply(mapping.target())))
+        .stream()
+        .findFirst()
+        .map(
+            key ->
+                "mapping '"
+                    + mapping.name()
+                    + "', line "
+                    + key.getLine()
+                    + ": "
+                    + key.describeAmbiguity(mapping))
+        .orElse(null);
   }
 
   private record CompiledMapping(
@@ -195,7 +251,8 @@ public final class GraphCompiler {
       @Nullable Layout sourceLayout,
       @Nullable Layout targetLayout,
       Baseline baseline,
-      FittedMapping fitted) {
+      FittedMapping fitted,
+      @Nullable String keyProblem) {
     @SuppressWarnings("ReferenceEquality") // The planner relies on the identity of layouts.
     boolean isValidFor(
         Change.MappingChange change, Map<String, Layout> layouts, Baseline requiredBaseline) {

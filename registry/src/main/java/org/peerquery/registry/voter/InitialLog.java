@@ -18,6 +18,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.DeferredMappings;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RegistryState;

@@ -22,6 +22,7 @@ import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.DeferredMappings;
 import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
@@ -99,12 +100,32 @@ final class MappingValidator {
     MappingGraph graph = compileWithChanges(state, changes);
     MappingGraph previous = awaitCompiler().compileGraph(state, state.getVersion());
     checkAlternatives(graph, previous, author);
+    for (String name : put.sqlByName().keySet()) {
+      // A repeated text adds no revision, so its ambiguous key still breaks it.
+      if (!graph.mappings().containsKey(name)) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_MAPPING,
+            Objects.requireNonNull(graph.brokenMappings().get(name)).problem());
+      }
+    }
     if (!put.reportsWarnings() && isFirstLoad(state, author, changes)) {
       graphValidator.checkMappings(graph, put.sqlByName().keySet());
       return Proposal.createWithoutWarnings(changes);
     }
-    return new Proposal(
-        changes, graphValidator.checkEdit(graph, put.sqlByName().keySet(), previous));
+    List<String> warnings = graphValidator.checkEdit(graph, put.sqlByName().keySet(), previous);
+    // The checks accept the rules of the previous version, but a new revision would count as
+    // broken.
+    for (Change change : changes) {
+      String problem =
+          change instanceof Change.MappingChange mapping
+              ? GraphCompiler.findKeyProblem(
+                  graph.mappings().get(mapping.name()), graph.layouts()::get)
+              : null;
+      if (problem != null) {
+        throw new PeerQueryException(ErrorCode.INVALID_MAPPING, problem);
+      }
+    }
+    return new Proposal(changes, warnings);
   }
 
   /** Each coordinator keeps about 1.5 KB for each alternative, far more than its text takes. */

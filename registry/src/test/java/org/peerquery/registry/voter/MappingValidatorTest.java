@@ -28,9 +28,11 @@ import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.DeferredMappings;
 import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.sql.TestLayouts;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 
@@ -40,6 +42,14 @@ final class MappingValidatorTest {
   private static final Layout RENAMED_LAYOUT = createLayout("shelf", ValueType.TEXT, null);
   private static final String PARTIES = "sender, recipient";
   private static final String SWAPPED_PARTIES = "recipient, sender";
+
+  private static final String AMBIGUOUS_RULES =
+      """
+      INSERT INTO c.creator SELECT MAKE_KEY('l', mark), sender FROM b.letter;
+      INSERT INTO c.addressee SELECT MAKE_KEY('l', mark), recipient FROM b.letter;
+      """;
+  private static final Layout PARTY_LAYOUT =
+      TestLayouts.parseLayout("creator: id, name", "addressee: id, name");
 
   private final Map<String, List<List<Row>>> storedRows = new HashMap<>();
   private final MappingValidator validator =
@@ -207,6 +217,45 @@ final class MappingValidatorTest {
     applyMappings("a", Map.of("ba", formatCopy("b", "a", PARTIES)));
     assertThatThrownBy(() -> validator.validatePut(state, "a", load))
         .hasMessageContaining("round_trip");
+  }
+
+  @Test
+  void ambiguousKeyThatAnEarlierReleaseSavedIsBrokenUntilTheNextSave() {
+    changeLayout("c", PARTY_LAYOUT);
+    saveChanges(
+        List.of(new Change.MappingChange("bc", "b", "c", AMBIGUOUS_RULES, OptionalLong.empty())));
+    assertThat(listProblems()).singleElement().asString().contains("'bc'", "ambiguous_key");
+    assertThatThrownBy(() -> applyMappings("c", Map.of("bc", AMBIGUOUS_RULES)))
+        .hasMessageContaining("ambiguous_key");
+    changeLayout("b", createLayout("mark", ValueType.INTEGER, null));
+    assertThat(listProblems()).singleElement().asString().contains("ambiguous_key");
+    applyMappings("c", Map.of("bc", "SET KEYS BY VALUE FOR 'l';" + AMBIGUOUS_RULES));
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ambiguousKeyOfTheFirstLoadStaysInForceUntilAnEdit(boolean isDeferred) {
+    changeLayout("c", PARTY_LAYOUT);
+    if (!isDeferred) {
+      loadMappings(Map.of("bc", AMBIGUOUS_RULES));
+    }
+    List<Revision> revisions = new ArrayList<>();
+    state
+        .listRevisionsInForce(state.getVersion())
+        .forEach(revision -> revisions.add(Revision.createInitial("c", 0, revision.change())));
+    if (isDeferred) {
+      revisions.add(DeferredMappings.createRevision("c", 0, "bc", AMBIGUOUS_RULES));
+    }
+    state = RegistryState.createInitial(1, revisions);
+    var load =
+        new ChangeCommand.PutMappings(Map.of("bc", AMBIGUOUS_RULES), OptionalLong.empty(), false);
+    saveChanges(validator.validatePut(state, "c", load).changes());
+    applyMappings("c", load.sqlByName());
+    assertThat(new GraphCompiler().compileGraph(state, state.getVersion()).mappings())
+        .containsKey("bc");
+    assertThatThrownBy(() -> applyMappings("c", Map.of("bc", AMBIGUOUS_RULES + "-- reviewed")))
+        .hasMessageContaining("ambiguous_key");
   }
 
   @Test

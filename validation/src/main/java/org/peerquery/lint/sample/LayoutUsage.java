@@ -71,6 +71,10 @@ final class LayoutUsage {
     for (Rule rule : mapping.rules()) {
       Select select = rule.select();
       select.from().forEach(from -> startCounts.putIfAbsent(from.tableIndex(), 0));
+      for (int column : rule.valueKeyColumns()) {
+        Expressions.listColumns(List.of(select.outputs().get(column)))
+            .forEach(argument -> valueKeys.add(resolveColumn(select, argument)));
+      }
       startCounts.merge(select.from().getFirst().tableIndex(), 1, Integer::sum);
       Conditions.mapComparisons(
           new Condition.And(Conditions.listConjuncts(select)),

@@ -1,21 +1,19 @@
-package org.peerquery.registry.voter;
+package org.peerquery.registry.state;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.peerquery.registry.state.Change;
-import org.peerquery.registry.state.RegistryState;
-import org.peerquery.registry.state.Revision;
 
 /**
  * The files of a new network that version 1 cannot hold, because no layout is known yet. That
  * version has a request record for each instead, whose id is the digest of its name and text.
  */
-final class DeferredMappings {
+public final class DeferredMappings {
   private DeferredMappings() {}
 
-  static Revision createRevision(String target, long savedAtMillis, String name, String sql) {
+  public static Revision createRevision(
+      String target, long savedAtMillis, String name, String sql) {
     Revision initial =
         Revision.createInitial(target, savedAtMillis, new Change.RequestRecord(null, ""));
     return new Revision(
@@ -27,7 +25,7 @@ final class DeferredMappings {
         initial.versionHash());
   }
 
-  static boolean isDeferred(RegistryState state, String target, String name, String sql) {
+  public static boolean isDeferred(RegistryState state, String target, String name, String sql) {
     Revision record = state.findRequest(target, computeDigest(name, sql));
     return record != null && record.version() == 1;
   }
