@@ -173,8 +173,9 @@ final class WithdrawnTables {
   }
 
   private static Layout selectTables(Layout layout, List<String> keptNames) {
-    LayoutProto.Layout.Builder selected = LayoutProto.Layout.newBuilder();
-    for (LayoutProto.Table table : LayoutCodec.encodeLayout(layout).getTablesList()) {
+    LayoutProto.Layout encoded = LayoutCodec.encodeLayout(layout);
+    LayoutProto.Layout.Builder selected = encoded.toBuilder().clearTables();
+    for (LayoutProto.Table table : encoded.getTablesList()) {
       if (keptNames.contains(table.getName())) {
         LayoutProto.Table.Builder kept = table.toBuilder().clearColumns();
         for (LayoutProto.Column column : table.getColumnsList()) {

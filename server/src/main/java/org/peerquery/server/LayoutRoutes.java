@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -43,7 +44,11 @@ final class LayoutRoutes {
 
   void addRoutes(Routes routes) {
     routes.addRoute("GET", "/v1/layout/status", Access.QUERY, this::startScan);
-    routes.addFencedRoute("POST", "/v1/layout/accept", new LocalFence(), this::acceptLayout);
+    LocalFence fence = new LocalFence();
+    routes.addFencedRoute(
+        "POST", "/v1/layout/accept", fence, call -> acceptLayout(call, catalog::acceptLayout));
+    // An earlier release would ignore a parameter of the first route, and accept everything.
+    routes.addFencedRoute("POST", "/v1/layout/accept-view", fence, this::acceptView);
   }
 
   /** A scan has its own thread, since it can last an hour. */
@@ -108,9 +113,18 @@ final class LayoutRoutes {
         });
   }
 
-  private CompletableFuture<ApiResponse> acceptLayout(ApiCall call) {
+  private CompletableFuture<ApiResponse> acceptView(ApiCall call) {
+    String name = call.getQueryParameter("name");
+    if (name == null) {
+      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "the parameter `name` is missing");
+    }
+    return acceptLayout(call, () -> catalog.acceptView(name));
+  }
+
+  private CompletableFuture<ApiResponse> acceptLayout(
+      ApiCall call, Supplier<List<String>> command) {
     source.checkRestricted(/* allowsProvisional= */ false);
-    List<String> acceptedNames = catalog.acceptLayout();
+    List<String> acceptedNames = command.get();
     CompletableFuture<ApiResponse> response =
         publisher
             .awaitPublication()

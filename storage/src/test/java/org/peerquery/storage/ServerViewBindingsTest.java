@@ -20,7 +20,7 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
-/** A changed table withholds only those views of peer.yaml that now read another column. */
+/** A changed table withholds each view whose text does not exclude the change. */
 class ServerViewBindingsTest extends ServerEngineFixture {
   private static final String TABLES_SQL =
       """
@@ -38,19 +38,36 @@ class ServerViewBindingsTest extends ServerEngineFixture {
       """
       listed: SELECT id, title FROM loan
       wildcard: SELECT * FROM loan
-      limited: SELECT * FROM (SELECT DISTINCT * FROM loan LIMIT 5) AS recent
+      filtered: SELECT * FROM loan WHERE id IN (SELECT id FROM SCHEMA.gift)
+      joined: SELECT l.* FROM loan l JOIN gift g ON l.id = g.id
       qualified: SELECT g.note, l.title FROM gift g JOIN loan l ON l.id = g.id
-      correlated: SELECT (SELECT g.note FROM loan l WHERE l.id = g.id) AS note FROM gift g
-      outer_name: SELECT note FROM gift WHERE id IN (SELECT id FROM loan)
-      inner_name: SELECT title FROM loan WHERE id IN (SELECT id FROM gift WHERE note = 'b')
-      with_schema: SELECT note FROM SCHEMA.gift WHERE id IN (SELECT id FROM SCHEMA.loan)
-      with_query: WITH c AS (SELECT * FROM loan) SELECT note FROM gift WHERE id IN (SELECT id FROM c)
-      aliased: SELECT upper(title) AS note FROM loan ORDER BY note
-      united: SELECT note FROM gift UNION SELECT title FROM loan
-      grouped: SELECT l.id, l.title, max(g.note) AS note FROM loan l JOIN gift g ON g.id = l.id GROUP BY l.id
-      of_stored: SELECT note FROM stored_gift WHERE id IN (SELECT id FROM loan)
+      aliased: SELECT upper(title) AS note FROM loan
+      united: SELECT title FROM gift UNION SELECT title FROM loan
+      grouped: SELECT l.id, l.title, count(*) AS n, max(g.note) AS note FROM loan l JOIN gift g ON g.id = l.id GROUP BY l.id
+      of_stored: SELECT g.note FROM stored_gift g JOIN loan USING (id)
       unusual_text: SELECT id, 'it''s "?" 😀' AS label FROM loan
       """;
+
+  @Test
+  void harmlessChangeWithholdsAViewWhoseTextDoesNotExcludeIt() throws Exception {
+    Catalog catalog =
+        createAcceptedCatalog(
+            "harmless",
+            """
+            limited: SELECT * FROM (SELECT DISTINCT * FROM loan LIMIT 5) AS recent
+            correlated: SELECT (SELECT g.note FROM loan l WHERE l.id = g.id) AS note FROM gift g
+            outer_name: SELECT note FROM gift WHERE id IN (SELECT id FROM loan)
+            inner_name: SELECT title FROM loan WHERE id IN (SELECT id FROM gift WHERE note = 'b')
+            with_schema: SELECT note FROM SCHEMA.gift WHERE id IN (SELECT id FROM SCHEMA.loan)
+            ordered: SELECT upper(title) AS note FROM loan ORDER BY note
+            united: SELECT note FROM gift UNION SELECT title FROM loan
+            """);
+    server.executeSql("harmless", ADD_NOTE_SQL);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+    catalog.acceptView("limited");
+    assertThat(listColumns(catalog.refreshLayout()))
+        .containsExactly("limited.id", "limited.title", "limited.remark");
+  }
 
   @Test
   void addedColumnWithholdsNoOrdinaryView() throws Exception {
@@ -81,8 +98,7 @@ class ServerViewBindingsTest extends ServerEngineFixture {
             natural_join: SELECT remark FROM gift NATURAL JOIN loan
             """);
     server.executeSql("rebound", ADD_NOTE_SQL);
-    assertThat(listColumns(catalog.refreshLayout())).isSubsetOf("selected.title");
-    assertThat(listColumns(catalog.refreshLayout())).isSubsetOf("selected.title");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
     server.executeSql("rebound", "ALTER TABLE loan DROP note");
     assertThat(catalog.refreshLayout().tables()).hasSize(9);
   }
@@ -97,70 +113,44 @@ class ServerViewBindingsTest extends ServerEngineFixture {
             as_json: SELECT title, to_jsonb(l) AS data FROM loan l
             as_text: SELECT loan::text AS data FROM loan
             as_row: SELECT ROW(l.*)::text AS data FROM loan l
+            as_field: SELECT l.to_jsonb AS data FROM loan l
             nested: SELECT to_jsonb(x) AS data FROM (SELECT * FROM loan LIMIT 5) AS x
             twice: SELECT to_jsonb(a) AS data FROM loan a JOIN loan b USING (id)
             grouped: SELECT id, title, to_jsonb(l) AS data FROM loan l GROUP BY id
-            listed: SELECT to_jsonb(x) AS data FROM (SELECT id, title FROM loan) AS x
-            other_row: SELECT to_jsonb(g) AS data FROM gift g JOIN loan a USING (id) JOIN loan b USING (id)
-            pairs: SELECT id, title, count(*), count(DISTINCT (id, remark)) AS n FROM loan GROUP BY id
-            patterned: SELECT title FROM (SELECT * FROM loan LIMIT 5) AS x WHERE title ~ 'c.*'
+            expanded: SELECT e.value FROM loan l, jsonb_each_text(to_jsonb(l)) e
+            filtered: SELECT title FROM loan l WHERE l::text LIKE '%p%'
+            counted: SELECT count(DISTINCT l.*) AS n FROM loan l
+            aggregated: SELECT (SELECT jsonb_agg(l.*)) AS data FROM loan l
+            other_row: SELECT to_jsonb(g) AS data FROM gift g
             """);
     server.executeSql("whole_row", "ALTER TABLE loan ADD donor TEXT DEFAULT 'private'");
-    assertThat(listColumns(catalog.refreshLayout()))
-        .containsExactly(
-            "as_json.title",
-            "grouped.id",
-            "grouped.title",
-            "listed.data",
-            "other_row.data",
-            "pairs.id",
-            "pairs.title",
-            "pairs.count",
-            "pairs.n",
-            "patterned.title");
+    assertThat(listColumns(catalog.refreshLayout())).containsExactly("other_row.data");
   }
 
   @Test
-  void addedColumnWithholdsNoCountOfRows() throws Exception {
+  void columnAliasesReadNoNewColumn() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
         createAcceptedCatalog(
-            "row_count",
+            "aliases",
             """
-            counted: SELECT g.id, count(l.*) AS n FROM gift g LEFT JOIN loan l USING (id) GROUP BY g.id
-            filtered: SELECT g.id FROM gift g JOIN loan "L" USING (id) GROUP BY g.id HAVING COUNT( "L".* ) > 0
-            mixed: SELECT count(l.*) AS n, count(DISTINCT l.*) AS d, jsonb_agg(l.*) AS data FROM loan l
-            outer_count: SELECT (SELECT count(l.*)) AS n, (SELECT jsonb_agg(l.*)) AS data FROM loan l
+            of_table: SELECT r FROM loan AS l (i, t, r)
+            with_schema: SELECT r FROM public."loan"/* c */l(i, t, r)
+            of_join: SELECT r FROM (loan JOIN gift USING (id)) j (i, t, r)
             """);
-    server.executeSql("row_count", "ALTER TABLE loan ADD donor TEXT DEFAULT 'private'");
-    assertThat(listColumns(catalog.refreshLayout()))
-        .contains("counted.id", "counted.n", "filtered.id", "mixed.n")
-        .doesNotContain("mixed.d", "mixed.data", "outer_count.data");
+    server.executeSql("aliases", REPLACE_REMARK_SQL);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
-  void addedColumnWithholdsNoViewThatOutputsNoneOfItsRow() throws Exception {
+  void nameThatDiffersOnlyInCaseReadsNoNewColumn() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
         createAcceptedCatalog(
-            "unread_row",
-            """
-            counted: SELECT count(l) AS n FROM loan l
-            other_row: WITH c AS (SELECT * FROM loan) SELECT to_jsonb(g) AS data FROM c a JOIN c b USING (id) JOIN gift g USING (id)
-            """);
-    server.executeSql("unread_row", "ALTER TABLE loan ADD donor TEXT");
-    assertThat(listColumns(catalog.refreshLayout())).contains("counted.n", "other_row.data");
-  }
-
-  @Test
-  void droppedColumnWithholdsNoUnionOfListedColumns() throws Exception {
-    assumeTrue(isPostgres());
-    Catalog catalog =
-        createAcceptedCatalog(
-            "listed_union",
-            "v: SELECT * FROM (SELECT id, remark FROM loan GROUP BY id UNION SELECT id, note FROM gift) AS u");
-    server.executeSql("listed_union", "ALTER TABLE loan DROP title");
-    assertThat(listColumns(catalog.refreshLayout())).containsExactly("v.id", "v.remark");
+            "letter_case",
+            "v: SELECT (SELECT \"Remark\" FROM loan) AS r FROM (SELECT note AS \"Remark\" FROM gift) g");
+    server.executeSql("letter_case", "ALTER TABLE loan ADD \"Remark\" TEXT");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
@@ -206,18 +196,9 @@ class ServerViewBindingsTest extends ServerEngineFixture {
       server.executeSql("stored_rows", changeSql);
       assertThat(listColumns(catalog.refreshLayout()))
           .containsExactly(
-              "counted.n",
-              "counted.m",
-              "direct.title",
-              "nested.title",
-              "other_row.data",
-              "subquery.data",
-              "window_count.n",
-              "wrapped.title");
+              "counted.n", "counted.m", "other_row.data", "subquery.data", "window_count.n");
     }
     catalog.acceptLayout();
-    assertThat(listColumns(catalog.refreshLayout())).isEqualTo(allColumns);
-    server.executeSql("stored_rows", "ALTER TABLE lending DROP note");
     assertThat(listColumns(catalog.refreshLayout())).isEqualTo(allColumns);
   }
 
@@ -242,7 +223,7 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  void rewrittenRowCountOrWithQueryHidesNoNewColumn() throws Exception {
+  void rowCountOrWithQueryHidesNoNewColumn() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
         createAcceptedCatalog(
@@ -256,7 +237,7 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  void shiftedWildcardOfAUnionWithoutAPlanIsWithheld() throws Exception {
+  void shiftedWildcardOfAGroupedUnionIsWithheld() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =
         createAcceptedCatalog(
@@ -267,7 +248,7 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  void unionOfWildcardsAtUnequalOffsetsIsWithheld() throws Exception {
+  void unionOfWildcardsIsWithheld() throws Exception {
     Catalog catalog =
         createCatalog(
             "offsets",
@@ -279,10 +260,10 @@ class ServerViewBindingsTest extends ServerEngineFixture {
               equal: SELECT 0 AS n, g.*, 'g' AS kind FROM gift g UNION ALL SELECT 1, l.*, 'l' FROM loan l
             """);
     catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    assertThat(catalog.getSchema().omissions().problems()).isEmpty();
     server.executeSql(
         "offsets", "ALTER TABLE gift ADD donor TEXT; ALTER TABLE loan ADD donor TEXT");
-    assertThat(listColumns(catalog.refreshLayout()))
-        .containsExactly("equal.n", "equal.title", "equal.kind");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
@@ -301,13 +282,13 @@ class ServerViewBindingsTest extends ServerEngineFixture {
               same_order: SELECT * FROM gift, loan UNION SELECT * FROM gift, loan
             """);
     catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    assertThat(catalog.getSchema().omissions().problems()).isEmpty();
     server.executeSql("one_table", "ALTER TABLE gift ADD donor TEXT");
-    assertThat(listColumns(catalog.refreshLayout()))
-        .containsExactly("same_order.title", "same_order.due", "short_list.t");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
-  void unionOfJoinsIsWithheldOnlyIfANewColumnShiftsOneBranch() throws Exception {
+  void unionOfJoinsIsWithheld() throws Exception {
     Catalog catalog =
         createCatalog(
             "join_order",
@@ -321,9 +302,9 @@ class ServerViewBindingsTest extends ServerEngineFixture {
               by_name: SELECT due FROM (SELECT * FROM gift, loan) a UNION SELECT title FROM (SELECT * FROM loan, gift) b
             """);
     catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    assertThat(catalog.getSchema().omissions().problems()).isEmpty();
     server.executeSql("join_order", "ALTER TABLE gift ADD donor TEXT");
-    assertThat(listColumns(catalog.refreshLayout()))
-        .containsExactly("by_name.due", "same_order.title", "same_order.due");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
@@ -333,10 +314,10 @@ class ServerViewBindingsTest extends ServerEngineFixture {
             "ordinal",
             """
             limited: SELECT * FROM loan ORDER BY 3 DESC LIMIT 1
-            unmoved: SELECT * FROM loan ORDER BY 2 LIMIT 1
+            parenthesized: SELECT * FROM loan ORDER BY (3) LIMIT 1
             """);
     server.executeSql("ordinal", REPLACE_REMARK_SQL);
-    assertThat(listColumns(catalog.refreshLayout())).containsExactly("unmoved.id", "unmoved.title");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
   }
 
   @Test
@@ -367,11 +348,13 @@ class ServerViewBindingsTest extends ServerEngineFixture {
   }
 
   @Test
-  void unionOfTablesThatChangeAlikeStaysPublished() throws Exception {
+  void unionOfTablesThatChangeAlikeReturnsWithoutItsNewColumn() throws Exception {
     Catalog catalog =
         createAcceptedCatalog("alike", "v: SELECT * FROM gift UNION ALL SELECT * FROM loan");
     String changeSql = " ADD donor VARCHAR(20)" + (isPostgres() ? "" : " AFTER id");
     server.executeSql("alike", "ALTER TABLE gift" + changeSql + "; ALTER TABLE loan" + changeSql);
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+    catalog.acceptView("v");
     assertThat(listColumns(catalog.refreshLayout())).containsExactly("v.id", "v.title", "v.note");
   }
 

@@ -27,6 +27,7 @@ import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
 import org.peerquery.sql.Disjuncts;
+import org.peerquery.transport.Releases;
 
 /**
  * Checks changes of mappings and layouts against the graph that they would produce. Not
@@ -261,7 +262,12 @@ final class MappingValidator {
   }
 
   private Proposal validateLayout(
-      RegistryState state, String author, Layout layout, GraphValidator rowValidator) {
+      RegistryState state, String author, Layout sentLayout, GraphValidator rowValidator) {
+    // A voter of release 0 would drop the revisions of views, and differ from the other voters.
+    Layout layout =
+        Releases.getMinimum(state.getDirectory().members()) >= 1
+            ? sentLayout
+            : new Layout(sentLayout.tables());
     Layout saved = state.findLayout(author);
     if (layout.equals(saved)) {
       return Proposal.NO_CHANGE;

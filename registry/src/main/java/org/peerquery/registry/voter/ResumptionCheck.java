@@ -189,6 +189,6 @@ final class ResumptionCheck {
                     : table);
       }
     }
-    return new Layout(tables);
+    return new Layout(tables, layout.viewRevisions());
   }
 }

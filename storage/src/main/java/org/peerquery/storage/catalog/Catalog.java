@@ -21,6 +21,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
+import org.peerquery.storage.catalog.AcceptanceFilter.Command;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
@@ -109,7 +110,7 @@ public final class Catalog {
                     new SchemaBuilder(
                             config,
                             session,
-                            new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true),
+                            new AcceptanceFilter(AcceptedLayout.EMPTY, Command.ALL),
                             Set.of(),
                             Set.of(),
                             error -> {
@@ -165,19 +166,42 @@ public final class Catalog {
 
   /** Accepts every table and column that the database has now, and returns the new names. */
   public List<String> acceptLayout() {
-    return readDatabase(
-        config, (session, digest) -> readWithSchemaLock(session, digest, this::acceptSchema));
+    return runCommand(Command.ALL);
   }
 
-  private List<String> acceptSchema(Session session, long digest) throws SQLException {
+  /**
+   * Accepts what the accepted columns of the view {@code name} read now, and returns those that
+   * were withheld. Throws {@code NOT_FOUND} if no such view can be withheld.
+   */
+  public List<String> acceptView(String name) {
+    refreshWithoutKeyChecks();
+    String viewName = StoredTables.findName(getAcceptedLayout().listViewNames(), name);
+    if (viewName == null) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND,
+          "`%s` is not a withheld view of this peer; `peerquery status` names those"
+              .formatted(name));
+    }
+    return runCommand(new Command(/* acceptsAll= */ false, viewName));
+  }
+
+  private List<String> runCommand(Command command) {
+    SnapshotReader<List<String>> reader =
+        (session, digest) -> acceptSchema(session, digest, command);
+    return readDatabase(config, (session, digest) -> readWithSchemaLock(session, digest, reader));
+  }
+
+  private List<String> acceptSchema(Session session, long digest, Command command)
+      throws SQLException {
     if (acceptance == null) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
           "the peer has not read its saved layout yet; repeat this once it is ready");
     }
     List<String> names = rebuildSchema(session, digest).omissions().unacceptedNames();
-    replaceSchema(session, digest, /* acceptsAll= */ true);
-    return names;
+    List<String> remainingNames =
+        replaceSchema(session, digest, command).omissions().unacceptedNames();
+    return names.stream().filter(name -> !remainingNames.contains(name)).toList();
   }
 
   /**
@@ -381,7 +405,7 @@ public final class Catalog {
     Deadline retry = retryDeadline;
     if (retry != null && retry.isExpired() && schemaLock.tryLock()) {
       try {
-        return replaceSchema(session, digest, /* acceptsAll= */ false);
+        return replaceSchema(session, digest, Command.NONE);
       } finally {
         schemaLock.unlock();
       }
@@ -422,13 +446,12 @@ public final class Catalog {
   private Schema rebuildSchema(Session session, long digest) throws SQLException {
     return matchesSnapshot(schema, session, digest)
         ? schema
-        : replaceSchema(session, digest, /* acceptsAll= */ false);
+        : replaceSchema(session, digest, Command.NONE);
   }
 
-  private Schema replaceSchema(Session session, long digest, boolean acceptsAll)
-      throws SQLException {
+  private Schema replaceSchema(Session session, long digest, Command command) throws SQLException {
     Schema previous = schema;
-    Schema rebuilt = buildSchema(session, digest, acceptsAll);
+    Schema rebuilt = buildSchema(session, digest, command);
     recordKeyChecks(rebuilt);
     hasFailedKeyCheck = false;
     if (rebuilt.equals(previous)) {
@@ -454,7 +477,7 @@ public final class Catalog {
     return rebuilt;
   }
 
-  private Schema buildSchema(Session session, long digest, boolean acceptsAll) throws SQLException {
+  private Schema buildSchema(Session session, long digest, Command command) throws SQLException {
     AcceptedLayout accepted = acceptance == null ? null : acceptance.accepted();
     long startNanos = System.nanoTime();
     try {
@@ -463,8 +486,8 @@ public final class Catalog {
               config,
               session,
               accepted == null
-                  ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
-                  : new AcceptanceFilter(accepted, acceptsAll),
+                  ? new AcceptanceFilter(AcceptedLayout.EMPTY, Command.ALL)
+                  : new AcceptanceFilter(accepted, command),
               stateIdsByKeyCheckSqls.keySet(),
               collidingTableSqls,
               _ -> {});
