@@ -165,6 +165,35 @@ class LayoutRoutesTest {
   }
 
   @Test
+  void lostFileWithholdsAReboundViewUntilItIsAccepted() throws Exception {
+    Path peerDirectory = Files.createDirectories(directory.resolve("network/peers/jena"));
+    Files.createDirectories(directory.resolve("network/mappings"));
+    executeSql(peerDirectory, "CREATE TABLE letter (title TEXT); CREATE TABLE loan (due TEXT)");
+    Files.writeString(
+        peerDirectory.resolve("peer.yaml"),
+        """
+        tables: [loan]
+        views:
+          plain: SELECT * FROM letter
+          lent: SELECT (SELECT title FROM loan) AS title FROM letter
+        """);
+    try (TestCluster cluster = startCluster(RoleCounts.AUTOMATIC)) {
+      cluster.stopAll();
+      Files.delete(Path.of(cluster.getPeer("jena").stateDir(), "accepted-layout.json"));
+      executeSql(peerDirectory, "ALTER TABLE loan ADD title TEXT");
+      cluster.startAll();
+      assertThat(listNames(cluster)).containsExactly("loan", "due", "plain", "title");
+
+      assertThat(runAsAdmin(cluster, "peer", "accept-layout", "loan").err())
+          .contains("`loan` is not a withheld view");
+      assertThat(runAsAdmin(cluster, "peer", "accept-layout", "lent").out())
+          .contains("accepted lent.title;");
+      assertThat(listNames(cluster))
+          .containsExactly("lent", "title", "loan", "due", "plain", "title");
+    }
+  }
+
+  @Test
   void checksALayoutAgainstTheSavedMeaningOfABrokenRule() throws Exception {
     String table = "CREATE TABLE letter (sender TEXT, addressee TEXT)";
     for (String path : List.of("network/peers/bonn", "network/peers/jena", "restored")) {
