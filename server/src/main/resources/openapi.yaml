@@ -716,6 +716,10 @@ components:
                 type: object
                 description: By column, the stored values that read as NULL because they are invalid for its type.
                 additionalProperties: {type: integer}
+              unread_periods:
+                type: object
+                description: By text column that mostly holds dates, the values that spell no period.
+                additionalProperties: {type: integer}
     MappingReport:
       type: object
       required: [version, source, target, warnings, rules, tables]

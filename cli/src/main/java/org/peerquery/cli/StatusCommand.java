@@ -148,12 +148,16 @@ final class StatusCommand extends ClientCommand {
     layout.path("problems").forEach(problem -> printField("withheld", problem));
     long totalCount = 0;
     List<String> counts = new ArrayList<>();
+    List<String> unreadPeriods = new ArrayList<>();
     List<String> truncatedTables = new ArrayList<>();
     for (JsonNode table : layout.path("tables")) {
       String name = table.path("name").asText();
       for (var column : table.path("lost_values").properties()) {
         totalCount += column.getValue().asLong();
         counts.add(column.getValue() + " in " + name + "." + column.getKey());
+      }
+      for (var column : table.path("unread_periods").properties()) {
+        unreadPeriods.add(column.getValue() + " in " + name + "." + column.getKey());
       }
       if (table.path("truncated").asBoolean()) {
         truncatedTables.add(table.path("row_count") + " rows of " + name);
@@ -164,6 +168,9 @@ final class StatusCommand extends ClientCommand {
         (truncatedTables.isEmpty() ? "" : "at least ")
             + totalCount
             + (counts.isEmpty() ? "" : " (" + String.join(", ", counts) + ")"));
+    if (!unreadPeriods.isEmpty()) {
+      printLine("unread_periods", String.join(", ", unreadPeriods) + "; OVERLAPS misses these");
+    }
     if (!truncatedTables.isEmpty()) {
       printLine(
           "scan_truncated",

@@ -9,7 +9,9 @@ import static org.peerquery.proto.SubqueryProto.Expressions.Kind.VARIABLE_VALUE;
 
 import com.google.protobuf.ByteString;
 import org.peerquery.model.IndexedSet;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.wire.Messages;
 import org.peerquery.wire.PackedValues;
 
 /**
@@ -39,6 +41,9 @@ final class ExpressionEncoder {
       return expressions.addTuple(
           CONSTANT_VALUE,
           constants.addElement(PackedValues.packValue(((Term.Constant) term).value())));
+    }
+    if (call.function() instanceof ValueFunction.PeriodFunction) {
+      requiredRevision = Math.max(requiredRevision, Messages.PERIOD_REVISION);
     }
     int[] tuple = new int[2 + call.getArgumentCount()];
     tuple[0] = CALL_VALUE;

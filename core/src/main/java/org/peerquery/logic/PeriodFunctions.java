@@ -23,14 +23,15 @@ final class PeriodFunctions {
     if (start == null || end == null) {
       return null;
     }
-    DatePeriod result =
-        switch (function) {
-          case PERIOD -> DatePeriod.createPeriod(start.first(), end.last());
-          case PERIOD_START ->
-              start.hasStart() ? new DatePeriod(start.first(), start.first()) : null;
-          case PERIOD_END -> end.hasEnd() ? new DatePeriod(end.last(), end.last()) : null;
-        };
-    return result == null ? null : result.formatPeriod();
+    return switch (function) {
+      case PERIOD -> {
+        DatePeriod period = DatePeriod.createPeriod(start.first(), end.last());
+        yield period == null ? null : period.formatPeriod();
+      }
+      case PERIOD_START -> start.hasStart() ? start.first().toString() : null;
+      case PERIOD_END -> end.hasEnd() ? end.last().toString() : null;
+      case WHOLE_YEAR -> start.isWholeYear() ? Integer.toString(start.first().getYear()) : null;
+    };
   }
 
   /** Returns the year in which all days of the period {@code text} lie, or null. */
@@ -44,7 +45,9 @@ final class PeriodFunctions {
   /** Returns a domain for an argument of {@code call} if its result is in {@code domain}. */
   static @Nullable Domain findArgumentDomain(Term.Call call, int argumentIndex, Domain domain) {
     DatePeriod overlapped =
-        call.function() == PeriodFunction.PERIOD || !domain.patterns().isEmpty()
+        call.function() == PeriodFunction.PERIOD
+                || call.function() == PeriodFunction.WHOLE_YEAR
+                || !domain.patterns().isEmpty()
             ? findOverlappedPeriod(domain)
             : encloseDates(domain);
     if (overlapped != null && call.getArgumentCount() == 2) {

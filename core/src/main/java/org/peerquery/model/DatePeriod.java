@@ -1,17 +1,15 @@
 package org.peerquery.model;
 
 import java.time.LocalDate;
-import java.time.Year;
 import java.time.YearMonth;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The days on which something can have happened, from {@code first} to {@code last} inclusive.
  *
  * <p>A cell of type {@link ValueType#PERIOD} holds {@link #formatPeriod the canonical spelling}, so
- * equality, order, packing and hashing are those of text (journal/periods.md). Each spelling that
- * {@link #parsePeriod} accepts begins with the year of its first day, unless its start is open.
- * Index probes rely on that.
+ * equality, order, packing and hashing are those of text (journal/periods.md).
  *
  * @param first {@link LocalDate#MIN} for an open start
  * @param last {@link LocalDate#MAX} for an open end
@@ -20,10 +18,16 @@ public record DatePeriod(LocalDate first, LocalDate last) {
   public static final String OPEN_BOUND = "..";
   public static final int MAX_YEAR = 9999;
 
+  /** A regular expression for the time of day after a date. */
+  public static final String TIME_SUFFIX =
+      "[ T]([01]\\d|2[0-3]):[0-5]\\d(:[0-6]\\d(\\.\\d+)?)?(Z|[+-]\\d\\d(:?\\d\\d)?)?";
+
+  static final DatePeriod UNBOUNDED = new DatePeriod(LocalDate.MIN, LocalDate.MAX);
+
   private static final int YEAR_LENGTH = "YYYY".length();
   private static final int MONTH_LENGTH = "YYYY-MM".length();
-  private static final int DAY_LENGTH = "YYYY-MM-DD".length();
-  private static final DatePeriod UNBOUNDED = new DatePeriod(LocalDate.MIN, LocalDate.MAX);
+  private static final Pattern ISO_SPELLING =
+      Pattern.compile("%1$s(/%1$s)?".formatted("((?!0000)\\d{4}(-[01]\\d(-\\d\\d)?)?|\\.\\.)?"));
 
   /** Returns null if {@code first} is after {@code last}, or if both are open. */
   public static @Nullable DatePeriod createPeriod(LocalDate first, LocalDate last) {
@@ -31,22 +35,17 @@ public record DatePeriod(LocalDate first, LocalDate last) {
     return first.isAfter(last) || period.equals(UNBOUNDED) ? null : period;
   }
 
-  /**
-   * Parses {@code YYYY}, {@code YYYY-MM} or {@code YYYY-MM-DD}, where a month or day of 00 is
-   * unknown, or two of those around a slash, of which one can be {@code ..} or empty. Returns null
-   * for other text.
-   */
+  /** Returns null unless {@code text} has a spelling that docs/periods.md lists. */
   public static @Nullable DatePeriod parsePeriod(String text) {
-    if (text.length() > 2 * DAY_LENGTH + 1) {
-      return null;
-    }
-    int slashIndex = text.indexOf('/');
-    if (slashIndex < 0) {
-      return parsePartialDate(text);
-    }
-    DatePeriod start = parseBound(text.substring(0, slashIndex));
-    DatePeriod end = parseBound(text.substring(slashIndex + 1));
-    return start == null || end == null ? null : createPeriod(start.first, end.last);
+    return PeriodParser.parsePeriod(text);
+  }
+
+  /**
+   * Returns whether {@code text} is a whole or partial ISO 8601 date, or an interval of two. Only
+   * such values suggest the type period, which would drop a qualifier such as {@code circa}.
+   */
+  public static boolean isIsoPeriod(String text) {
+    return parsePeriod(text) != null && ISO_SPELLING.matcher(text).matches();
   }
 
   /** Returns the canonical spelling of the period that {@code text} spells, or null. */
@@ -65,6 +64,12 @@ public record DatePeriod(LocalDate first, LocalDate last) {
 
   public boolean hasEnd() {
     return !last.equals(LocalDate.MAX);
+  }
+
+  public boolean isWholeYear() {
+    return first.getYear() == last.getYear()
+        && first.getDayOfYear() == 1
+        && last.getDayOfYear() == last.lengthOfYear();
   }
 
   /** Returns the first day as a date, or its year as an integer. Returns null if it is open. */
@@ -98,53 +103,16 @@ public record DatePeriod(LocalDate first, LocalDate last) {
     if (first.equals(last)) {
       return start;
     }
-    if (first.getYear() == last.getYear()) {
-      if (first.getDayOfYear() == 1 && last.getDayOfYear() == last.lengthOfYear()) {
-        return start.substring(0, YEAR_LENGTH);
-      }
-      if (first.getDayOfMonth() == 1 && last.equals(YearMonth.from(first).atEndOfMonth())) {
-        return start.substring(0, MONTH_LENGTH);
-      }
+    if (isWholeYear()) {
+      return start.substring(0, YEAR_LENGTH);
+    }
+    if (first.getDayOfMonth() == 1 && last.equals(YearMonth.from(first).atEndOfMonth())) {
+      return start.substring(0, MONTH_LENGTH);
     }
     return start + "/" + (hasEnd() ? last.toString() : OPEN_BOUND);
   }
 
   private static Object convertDay(LocalDate day, ValueType type) {
     return type == ValueType.DATE ? day : (Object) (long) day.getYear();
-  }
-
-  private static @Nullable DatePeriod parseBound(String text) {
-    return isOpenBound(text) ? UNBOUNDED : parsePartialDate(text);
-  }
-
-  private static @Nullable DatePeriod parsePartialDate(String text) {
-    int length = text.length();
-    if (length != YEAR_LENGTH && length != MONTH_LENGTH && length != DAY_LENGTH) {
-      return null;
-    }
-    for (int index = 0; index < length; index++) {
-      char character = text.charAt(index);
-      boolean isSeparator = index == YEAR_LENGTH || index == MONTH_LENGTH;
-      if (isSeparator ? character != '-' : (character < '0' || character > '9')) {
-        return null;
-      }
-    }
-    int year = Integer.parseInt(text, 0, YEAR_LENGTH, 10);
-    int month =
-        length > YEAR_LENGTH ? Integer.parseInt(text, YEAR_LENGTH + 1, MONTH_LENGTH, 10) : 0;
-    int day = length > MONTH_LENGTH ? Integer.parseInt(text, MONTH_LENGTH + 1, DAY_LENGTH, 10) : 0;
-    if (year == 0 || month > 12 || day > 31) {
-      return null;
-    }
-    if (month == 0) {
-      return new DatePeriod(Year.of(year).atDay(1), LocalDate.of(year, 12, 31));
-    }
-    YearMonth yearMonth = YearMonth.of(year, month);
-    if (day == 0) {
-      return new DatePeriod(yearMonth.atDay(1), yearMonth.atEndOfMonth());
-    }
-    return yearMonth.isValidDay(day)
-        ? new DatePeriod(yearMonth.atDay(day), yearMonth.atDay(day))
-        : null;
   }
 }

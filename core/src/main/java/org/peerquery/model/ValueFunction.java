@@ -58,14 +58,16 @@ public sealed interface ValueFunction {
   }
 
   /**
-   * Functions from any spelling of a {@link DatePeriod} to a canonical one. A chain of them equals
-   * at most two, so they can lie on a cycle although they lose information.
+   * Functions from any spelling of a {@link DatePeriod} to a uniform one. A chain of them equals at
+   * most three, so they can lie on a cycle although they lose information.
    */
   enum PeriodFunction implements ValueFunction {
     /** From the first day of the first argument to the last day of the last, of one or two. */
     PERIOD,
     PERIOD_START,
-    PERIOD_END
+    PERIOD_END,
+    /** The year without leading zeros, or NULL unless the argument is one whole year. */
+    WHOLE_YEAR
   }
 
   /**

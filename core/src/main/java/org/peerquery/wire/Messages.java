@@ -25,17 +25,17 @@ public final class Messages {
   /** The revision that added word patterns. */
   public static final int SEARCH_REVISION = 1;
 
-  /** The revision that added period patterns. */
-  public static final int PERIOD_REVISION = 2;
-
   /** The revision that added counts. */
   public static final int COUNT_REVISION = 3;
 
   /** The revision that added the aggregates of a count. */
   public static final int AGGREGATE_REVISION = 4;
 
+  /** The revision that added year ranges, EDTF and short years to the spellings of periods. */
+  public static final int PERIOD_REVISION = 5;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = AGGREGATE_REVISION;
+  private static final int REVISION = PERIOD_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

@@ -283,7 +283,7 @@ final class ConditionBinder {
     Condition isYear =
         new Condition.And(
             List.of(
-                new Condition.Compare(year, ComparisonOperator.GREATER_OR_EQUAL, 1000L),
+                new Condition.Compare(year, ComparisonOperator.GREATER_OR_EQUAL, 1L),
                 new Condition.Compare(year, ComparisonOperator.LESS_OR_EQUAL, 9999L)));
     return createUnknown().equals(FALSE)
         ? new Condition.And(List.of(isYear, new Condition.And(bounds)))

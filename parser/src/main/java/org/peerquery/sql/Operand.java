@@ -178,7 +178,17 @@ record Operand(
     if (type == ValueType.PERIOD
         && targetType != ValueType.DECIMAL
         && targetType != ValueType.BOOLEAN) {
-      return new Operand(expression, ValueType.TEXT, local, origin, name, line).castTo(targetType);
+      // The canonical spelling 0950 is not that of an integer.
+      Operand text =
+          targetType == ValueType.INTEGER
+              ? createCall(
+                  "CAST(...)",
+                  ValueFunction.PeriodFunction.WHOLE_YEAR,
+                  List.of(expression),
+                  ValueType.TEXT,
+                  line)
+              : new Operand(expression, ValueType.TEXT, local, origin, name, line);
+      return text.castTo(targetType);
     }
     if (targetType == ValueType.PERIOD) {
       return createCall(

@@ -1,10 +1,12 @@
 package org.peerquery.dispatch;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
+import org.peerquery.model.Layout;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
@@ -14,6 +16,7 @@ import org.peerquery.storage.summary.RequestScreen;
 record Dispatch(
     TargetRouter router,
     SummaryStore summaries,
+    Map<String, Layout> layouts,
     Selection selection,
     RequestScreen screen,
     RequestHeader header,
@@ -21,6 +24,13 @@ record Dispatch(
     DispatchCounters counters) {
   /** One core assembles so many goals in about 100 ms. */
   private static final int MIN_PARALLEL_GOAL_COUNT = 3_000;
+
+  /** Returns null if {@code peer} has no summary, or one that may exclude too much. */
+  @Nullable DataSummary findSummary(String peer) {
+    DataSummary summary = summaries.findSummary(peer);
+    Layout layout = layouts.get(peer);
+    return summary != null && layout != null && summary.mayLackPeriods(layout) ? null : summary;
+  }
 
   /**
    * Returns null if {@code summary} excludes {@code subquery}. Otherwise assembles it, so the event
@@ -62,7 +72,7 @@ record Dispatch(
   }
 
   private boolean mayMatch(PeerSubquery subquery) {
-    DataSummary summary = summaries.findSummary(subquery.peer());
+    DataSummary summary = findSummary(subquery.peer());
     return summary == null || !screen.excludesSubquery(subquery.body(), summary);
   }
 

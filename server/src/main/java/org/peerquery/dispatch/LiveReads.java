@@ -55,7 +55,7 @@ final class LiveReads {
     peerCount++;
     String peer = subqueries.get(index).peer();
     DataSummary summary =
-        dispatch.selection().snapshot() == null ? dispatch.summaries().findSummary(peer) : null;
+        dispatch.selection().snapshot() == null ? dispatch.findSummary(peer) : null;
     if (summary == null) {
       requests.add(createPlainRequest(index));
       return;

@@ -83,6 +83,7 @@ record ScreeningDispatcher(
         new Dispatch(
             router,
             summaries,
+            layouts,
             selection,
             new RequestScreen(selection.filters()),
             RequestHeader.encodeHeader(asker, selection, deadline),

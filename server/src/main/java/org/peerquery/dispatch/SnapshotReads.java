@@ -73,7 +73,7 @@ final class SnapshotReads {
   }
 
   void screenSubquery(int index, PeerSubquery subquery, Manifest manifest) {
-    DataSummary summary = dispatch.summaries().findSummary(subquery.peer());
+    DataSummary summary = dispatch.findSummary(subquery.peer());
     if (summary != null && summary.getStateId() != manifest.snapshotId()) {
       summary = null;
     }

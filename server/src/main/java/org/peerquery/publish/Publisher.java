@@ -81,8 +81,8 @@ public final class Publisher implements AutoCloseable {
   private static final String LEFT_MESSAGE =
       "this peer has left the network or was expelled, so nothing is published by itself";
 
-  private static final String EQUAL_ROWS_MESSAGE =
-      "the snapshot may hold equal rows without a key only once, so counts and records of such tables list this member as unreached. Run `peerquery peer publish`";
+  private static final String INCOMPLETE_SNAPSHOT_MESSAGE =
+      "an earlier release wrote the snapshot, which may lack equal rows without a key or values of period columns, so queries that read those list this member as unreached. Run `peerquery peer publish`";
 
   /** An acknowledged publish. */
   public record Receipt(SavedChange change, Manifest manifest) {}
@@ -154,7 +154,7 @@ public final class Publisher implements AutoCloseable {
   private boolean mayLoseFirstSnapshot;
 
   /** Whether this process has tried to add the equal rows that release 0.2.0 omitted. */
-  private boolean hasTriedEqualRows;
+  private boolean hasTriedCompletion;
 
   /** The result of {@link #readSavedLayout}, by the request id of its manifest. */
   private Map<Long, Layout> savedLayoutByRequestId = Map.of();
@@ -362,9 +362,9 @@ public final class Publisher implements AutoCloseable {
     }
     Instant now = Instant.now();
     Snapshot current = manifest == null ? null : store.findSnapshot(manifest.snapshotId());
-    boolean mayLackEqualRows = current != null && current.mayLackEqualRows();
+    boolean mayLackValues = current != null && current.mayLackValues();
     boolean isValid =
-        manifest != null && current != null && !mayLackEqualRows && !log.hasConfigChanged(manifest);
+        manifest != null && current != null && !mayLackValues && !log.hasConfigChanged(manifest);
     // Mirrors keep a staged snapshot until a later manifest rules out its commit.
     boolean hasAbandonedSnapshot =
         !publishesSnapshots
@@ -394,9 +394,9 @@ public final class Publisher implements AutoCloseable {
       return Duration.ZERO;
     }
     CompletableFuture<Receipt> requested = command.getAndSet(null);
-    if (requested == null && start == null && mayLackEqualRows && !hasTriedEqualRows) {
-      hasTriedEqualRows = true;
-      addEqualRows();
+    if (requested == null && start == null && mayLackValues && !hasTriedCompletion) {
+      hasTriedCompletion = true;
+      completeSnapshot();
       return Duration.ZERO;
     }
     if (requested == null && (start == null || start.isAfter(now))) {
@@ -577,10 +577,10 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Without a refresh, publishes the equal rows that a snapshot of release 0.2.0 has once. It
-   * commits only if the database has no other change, which would need a command.
+   * Without a refresh, replaces a snapshot that may lack values. It commits only if the export adds
+   * at most equal rows, since any other change would need a command.
    */
-  private void addEqualRows() {
+  private void completeSnapshot() {
     try {
       Manifest base = readManifest();
       if (base == null || base.isSuspended() || !log.knowsManifest(base)) {
@@ -596,10 +596,10 @@ public final class Publisher implements AutoCloseable {
         commitManifest(base, draft, snapshot.getLayout());
       } else {
         deletion.requestRun();
-        reportProblem(EQUAL_ROWS_MESSAGE);
+        reportProblem(INCOMPLETE_SNAPSHOT_MESSAGE);
       }
     } catch (IOException | RuntimeException e) {
-      reportProblem(EQUAL_ROWS_MESSAGE + " (" + e.getMessage() + ")");
+      reportProblem(INCOMPLETE_SNAPSHOT_MESSAGE + " (" + e.getMessage() + ")");
     } finally {
       progress = null;
     }

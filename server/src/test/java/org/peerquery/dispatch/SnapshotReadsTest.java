@@ -52,6 +52,7 @@ import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
 import org.peerquery.transport.NettyTransport;
+import org.peerquery.wire.Messages;
 
 /** p0 reads the snapshots of p5, which p6 and p7 may mirror. */
 @Timeout(60)
@@ -394,7 +395,7 @@ class SnapshotReadsTest {
 
     NameSnapshot(long snapshotId, String name) throws SQLException {
       this.name = name;
-      SummaryBuilder builder = new SummaryBuilder(snapshotId, 1, null);
+      SummaryBuilder builder = new SummaryBuilder(snapshotId, 1, Messages.PERIOD_REVISION, null);
       builder.addFilter(0, 0, new ArrayDeque<>(List.of(name))::poll);
       summary = builder.buildSummary();
     }

@@ -20,7 +20,8 @@ public final class PeriodSamples {
           "1794-01-01",
           "9999-12-31");
   public static final List<String> ZERO_DATES = List.of("1793-06-00", "1793-00-00", "1794-00-00");
-  public static final List<String> YEARS = List.of("1792", "1793", "1794", "1900", "9999");
+  public static final List<String> YEARS =
+      List.of("9", "950", "1792", "1793", "1794", "1900", "9999");
   public static final List<String> OTHER_TEXTS =
       List.of(
           "1793-06",
@@ -33,6 +34,28 @@ public final class PeriodSamples {
           "1650/..",
           "1793-06-05 12:00:00",
           "c. 1793",
+          "um 950",
+          "c.950",
+          "950",
+          "9",
+          "950?",
+          "950s",
+          "950-05",
+          "950-05-02",
+          "950-1800",
+          "/950-12-01",
+          "1785-1795",
+          "1785 – 1795",
+          "?-1700",
+          "1790s",
+          "179X",
+          "1XXX",
+          "1792-24",
+          "1793-XX-XX",
+          "1793-06-05~",
+          "-0044/1793",
+          "Y-10000/0009",
+          "undated",
           "/",
           "");
 

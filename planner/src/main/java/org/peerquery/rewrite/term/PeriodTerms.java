@@ -12,7 +12,8 @@ import org.peerquery.model.ValueType;
  *
  * <p>Each such function reads the first day of its first argument, the last day of its last, or
  * both. Reading that day from an inner call reads a day of one of that call's arguments. So a
- * normal form nests at most two calls, and finitely many exist over the same columns.
+ * normal form nests at most two calls below {@code WHOLE_YEAR}, and finitely many exist over the
+ * same columns.
  */
 final class PeriodTerms {
   private static final Cast DATE_TO_TEXT = new Cast(ValueType.DATE, ValueType.TEXT);
@@ -26,6 +27,11 @@ final class PeriodTerms {
   static @Nullable Term flattenCall(PeriodFunction function, List<Term> arguments) {
     Term start = arguments.getFirst();
     Term end = arguments.getLast();
+    if (function == PeriodFunction.WHOLE_YEAR) {
+      return start instanceof Term.Call call && keepsDays(call)
+          ? new Term.Call(function, call.arguments())
+          : null;
+    }
     if (start.equals(end)
         && (isDay(start)
             || (function == PeriodFunction.PERIOD && isCallOf(start, PeriodFunction.PERIOD)))) {
@@ -37,7 +43,7 @@ final class PeriodTerms {
         switch (function) {
           case PERIOD_START -> List.of(startSource);
           case PERIOD_END -> List.of(endSource);
-          case PERIOD ->
+          case PERIOD, WHOLE_YEAR ->
               startSource.equals(endSource)
                   ? List.of(startSource)
                   : List.of(startSource, endSource);
@@ -55,12 +61,20 @@ final class PeriodTerms {
   /** Returns the argument of {@code term} that has the same {@code bound}, or else {@code term}. */
   private static Term findSource(Term term, PeriodFunction bound) {
     if (!(term instanceof Term.Call call)
-        || (call.function() != PeriodFunction.PERIOD && call.function() != bound)) {
+        || (call.function() != PeriodFunction.PERIOD
+            && call.function() != bound
+            && !keepsDays(call))) {
       return term;
     }
     return bound == PeriodFunction.PERIOD_START
         ? call.arguments().getFirst()
         : call.arguments().getLast();
+  }
+
+  /** Returns whether {@code call} only respells its argument, wherever it is not NULL. */
+  private static boolean keepsDays(Term.Call call) {
+    return call.function() == PeriodFunction.WHOLE_YEAR
+        || (call.function() == PeriodFunction.PERIOD && call.getArgumentCount() == 1);
   }
 
   private static boolean isCallOf(Term term, PeriodFunction function) {

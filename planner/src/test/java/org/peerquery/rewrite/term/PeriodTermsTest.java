@@ -15,10 +15,22 @@ import org.peerquery.model.ValueFunction.PeriodFunction;
 
 final class PeriodTermsTest {
   private static final List<String> TEXTS =
-      List.of("1793", "1793-06-00", "1793-06-05", "1792/1793-02", "/1793-06", "1794/..", "undated");
+      List.of(
+          "1793",
+          "1793-06-00",
+          "1793-06-05",
+          "1792/1793-02",
+          "/1793-06",
+          "1794/..",
+          "undated",
+          "950",
+          "0950",
+          "1790s");
 
-  /** Each column, its first day and its last day can be either bound. */
-  private static final int MAX_TERM_COUNT = 2 + 6 * 6;
+  /**
+   * Each column, its first day and its last day can be either bound, below an optional WHOLE_YEAR.
+   */
+  private static final int MAX_TERM_COUNT = 2 * (2 + 6 * 6);
 
   @Test
   void callsOverTwoColumnsHaveFinitelyManyEqualNormalForms() {

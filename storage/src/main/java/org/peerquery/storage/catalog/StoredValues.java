@@ -16,9 +16,7 @@ public final class StoredValues {
   private static final int DATE_LENGTH = "YYYY-MM-DD".length();
   private static final Pattern NUMERAL =
       Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,4})?");
-  private static final Pattern TIME =
-      Pattern.compile(
-          "[ T]([01]\\d|2[0-3]):[0-5]\\d(:[0-6]\\d(\\.\\d+)?)?(Z|[+-]\\d\\d(:?\\d\\d)?)?");
+  private static final Pattern TIME = Pattern.compile(DatePeriod.TIME_SUFFIX);
 
   private StoredValues() {}
 
@@ -49,7 +47,7 @@ public final class StoredValues {
         yield number == null ? null : convertNumber(number, type);
       }
       case DATE -> Values.parseCanonical(type, removeTime(text));
-      case PERIOD -> DatePeriod.normalizeSpelling(removeTime(text));
+      case PERIOD -> DatePeriod.normalizeSpelling(text);
       case BOOLEAN ->
           switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "t", "1" -> true;

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.model.DatePeriod;
@@ -18,13 +20,28 @@ import org.peerquery.storage.catalog.Storage;
 /**
  * Plans the probes for stored spellings of periods.
  *
- * <p>A spelling begins with the year of its first day, so an index range finds the periods that
- * begin in the searched years. One that begins earlier and reaches into them has a slash, for which
- * the engine tests the earlier entries.
+ * <p>A <em>plain</em> spelling is a numeric year of four digits, month, day or timestamp. It lies
+ * within the year with which it begins, so a range or prefix finds it. The engine tests all other
+ * entries for that form, and returns those that lack it, such as {@code 1790s} and {@code um 950}.
+ * A snapshot's period column has only canonical spellings, which begin with their first year.
  */
 final class PeriodProbes {
   private static final List<Probe> SCAN = List.of(Probe.SCAN);
   private static final String RANGE_PATTERN = "%/%";
+
+  /** No spelling begins with a lower character than this sign of a negative year. */
+  private static final String MIN_SPELLING = "-";
+
+  /** The plain spellings under SQLite's {@code GLOB}, with {@code #} for a digit. */
+  private static final List<String> PLAIN_GLOBS =
+      List.of("####-[01]#-##", "####", "####-[01]#", "####-##-##[ T]##:*");
+
+  /** A spelling without a slash that matches one of these under {@code LIKE} is within its year. */
+  private static final List<String> PLAIN_PATTERNS =
+      Stream.concat(
+              Stream.of("____-__-__", "____-0_", "____-1_", "____-__-_____:%"),
+              IntStream.rangeClosed(0, 9).mapToObj(digit -> "___" + digit))
+          .toList();
 
   private final PublishedColumn column;
   private final int columnIndex;
@@ -52,9 +69,19 @@ final class PeriodProbes {
     return column.type() == ValueType.TEXT || column.type() == ValueType.PERIOD
         ? planner.planYears(
             period.hasStart() ? period.first().getYear() : 1,
-            period.hasEnd() ? period.last().getYear() : DatePeriod.MAX_YEAR,
-            /* includesEarlierRanges= */ true)
+            period.hasEnd() ? period.last().getYear() : DatePeriod.MAX_YEAR)
         : null;
+  }
+
+  /** Returns the condition of {@link Probe.Kind#PERIOD_RANGE}. */
+  static String formatSqliteCondition(String operand, String placeholder) {
+    // The index key of a snapshot's long text is a blob.
+    String isPlain =
+        PLAIN_GLOBS.stream()
+            .map(glob -> "CAST(" + operand + " AS TEXT) GLOB '" + glob.replace("#", "[0-9]") + "'")
+            .collect(Collectors.joining(" OR "));
+    return "%1$s >= %2$s AND (%1$s BETWEEN %2$s AND %2$s OR NOT (%3$s))"
+        .formatted(operand, placeholder, isPlain);
   }
 
   /** One range covers the years in which the periods among {@code points} begin. */
@@ -66,12 +93,10 @@ final class PeriodProbes {
         years.add(period.hasStart() ? period.first().getYear() : 1);
       }
     }
-    return years.isEmpty()
-        ? List.of()
-        : planYears(years.getFirst(), years.getLast(), years.getFirst() == 1);
+    return years.isEmpty() ? List.of() : planYears(years.getFirst(), years.getLast());
   }
 
-  private List<Probe> planYears(int firstYear, int lastYear, boolean includesEarlierRanges) {
+  private List<Probe> planYears(int firstYear, int lastYear) {
     Storage storage = column.stored().storage();
     Probe numbers = createProbe(Probe.Kind.RANGE, (long) firstYear, (long) lastYear);
     List<Probe> probes = new ArrayList<>();
@@ -79,9 +104,12 @@ final class PeriodProbes {
       case SQLITE_TEXT, SQLITE_NOCASE_TEXT, SQLITE_NUMBER, SQLITE_ANY, SNAPSHOT -> {
         // A tilde sorts after all that can follow a year, and keeps a bound from becoming a number.
         String low = formatYear(firstYear - 1) + "~";
-        probes.add(createProbe(Probe.Kind.RANGE, low, formatYear(lastYear) + "~"));
-        if (includesEarlierRanges) {
+        String high = formatYear(lastYear) + "~";
+        if (storage == Storage.SNAPSHOT && column.type() == ValueType.PERIOD) {
+          probes.add(createProbe(Probe.Kind.RANGE, low, high));
           probes.add(createProbe(Probe.Kind.MATCHING_RANGE, ".", low, RANGE_PATTERN));
+        } else {
+          probes.add(createProbe(Probe.Kind.PERIOD_RANGE, MIN_SPELLING, low, high));
         }
         if (storage == Storage.SQLITE_NUMBER || storage == Storage.SQLITE_ANY) {
           probes.add(numbers);
@@ -89,9 +117,8 @@ final class PeriodProbes {
       }
       case TEXT -> {
         List<Probe> parts = new ArrayList<>(planServerPrefixes(firstYear, lastYear));
-        if (includesEarlierRanges) {
-          parts.add(createProbe(Probe.Kind.PATTERN, RANGE_PATTERN));
-        }
+        parts.add(createProbe(Probe.Kind.PATTERN, RANGE_PATTERN));
+        parts.add(createProbe(Probe.Kind.NEGATED_PATTERNS, PLAIN_PATTERNS.toArray()));
         probes.add(createProbe(Probe.Kind.UNION, parts.toArray()));
       }
       case INTEGER, DECIMAL -> probes.add(numbers);

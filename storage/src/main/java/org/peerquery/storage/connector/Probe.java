@@ -33,6 +33,13 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     RANGE,
     /** A range, then a pattern that the text matches under {@code LIKE}. Only SQLite gets it. */
     MATCHING_RANGE,
+    /**
+     * Of the text from the first parameter on, the range of the other two and each spelling of a
+     * period that is not {@linkplain PeriodProbes plain}. Only SQLite gets it.
+     */
+    PERIOD_RANGE,
+    /** Text that matches none of the parameters under {@code LIKE}. Only servers get it. */
+    NEGATED_PATTERNS,
     /** Text that matches the one parameter under {@code LIKE}. Only servers get it. */
     PATTERN,
     /** The same, but ASCII letters match in either case. */
@@ -64,9 +71,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   /** Returns what an index of the column must serve, or null if none can find the rows. */
   public @Nullable IndexUse findRequiredUse() {
     return switch (kind) {
-      case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN -> null;
+      case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN, NEGATED_PATTERNS -> null;
       case KEYS, WORDS, WORD_PART -> IndexUse.EQUALITY;
-      case PREFIX, MATCHING_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
+      case PREFIX, MATCHING_RANGE, PERIOD_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
           listParts().stream().anyMatch(part -> part.findRequiredUse() == null)
@@ -107,6 +114,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     }
     String operand = stored.probeSql();
     String placeholder = stored.parameterSql();
+    if (kind == Kind.PERIOD_RANGE) {
+      return " WHERE " + PeriodProbes.formatSqliteCondition(operand, placeholder);
+    }
     if (kind == Kind.KEYS) {
       return " WHERE "
           + operand

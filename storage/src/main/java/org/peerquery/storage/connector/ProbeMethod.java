@@ -19,7 +19,7 @@ public enum ProbeMethod {
   DATE_TEXT,
   DATE,
   TIMESTAMP,
-  /** Any spelling of a period in a live database, which is found by its year. */
+  /** Any spelling of a period in a live database. */
   PERIOD,
   SNAPSHOT,
   /** Text in a snapshot, with a word index. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
@@ -115,8 +116,15 @@ final class ColumnProfile {
     fittingTypes.removeIf(
         type ->
             (stored instanceof String text && type != ValueType.PERIOD
-                    ? Values.parseCanonical(type, text)
-                    : StoredValues.convertValue(stored, type))
-                == null);
+                        ? Values.parseCanonical(type, text)
+                        : StoredValues.convertValue(stored, type))
+                    == null
+                || (type == ValueType.PERIOD && !startsWithIsoPeriod(stored)));
+  }
+
+  /** A time of day may follow the period. */
+  private static boolean startsWithIsoPeriod(Object stored) {
+    return StoredValues.convertValue(stored, ValueType.TEXT) instanceof String text
+        && DatePeriod.isIsoPeriod(text.split("[ T]", 2)[0]);
   }
 }

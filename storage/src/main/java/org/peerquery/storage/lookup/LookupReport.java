@@ -17,7 +17,7 @@ public final class LookupReport {
   public static final int MAX_BYTES = 64 << 10;
 
   /** Raise it with each fix that changes the rows of a lookup in an unchanged state. */
-  public static final int READ_REVISION = 1;
+  public static final int READ_REVISION = 2;
 
   private LookupReport() {}
 

@@ -68,6 +68,11 @@ public final class DiffFile implements AutoCloseable {
     return footer.getKeepsEqualRows();
   }
 
+  /** See {@code SnapshotMetadata.period_revision}. */
+  int getPeriodRevision() {
+    return footer.getPeriodRevision();
+  }
+
   SnapshotProto.DiffFooter.Table getCounts(int tableIndex) {
     return footer.getTables(tableIndex);
   }

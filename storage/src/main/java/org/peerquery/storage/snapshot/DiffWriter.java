@@ -52,12 +52,14 @@ final class DiffWriter implements AutoCloseable {
     deletedCount = 0;
   }
 
-  void writeFooter(long baseId, long snapshotId, Layout layout, boolean keepsEqualRows)
+  void writeFooter(
+      long baseId, long snapshotId, Layout layout, boolean keepsEqualRows, int periodRevision)
       throws IOException {
     byte[] bytes =
         footer
             .setBaseId(baseId)
             .setKeepsEqualRows(keepsEqualRows)
+            .setPeriodRevision(periodRevision)
             .setSnapshotId(snapshotId)
             .setLayout(LayoutCodec.encodeLayout(layout))
             .build()

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -22,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Words;
+import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
@@ -41,6 +43,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.Messages;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -61,8 +64,11 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   private volatile long byteCount;
   private final EvaluatorCounters counters;
 
-  /** The tables that have a row without a key, if the export may have omitted equal ones. */
-  private final BitSet deduplicatedTables = new BitSet();
+  /**
+   * The columns in which the export of an earlier release may have lost values: period columns with
+   * a NULL, and the record column of a table with a row without a key.
+   */
+  private final List<ColumnId> incompleteColumns = new ArrayList<>();
 
   /** False for a file of release 0.2.0, until its content is verified. */
   private volatile boolean hasPageChecksums;
@@ -112,11 +118,24 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
       filters =
           new SemiJoinFilters(
               file, layout, metadata, connection.readSummary(), SemiJoinFilters.SHARED_EXECUTOR);
-      for (int index = 0;
-          index < layout.tables().size() && !metadata.getKeepsEqualRows();
-          index++) {
-        deduplicatedTables.set(
-            index, connection.queryNumber(StoreSchema.formatKeylessRowQuery(layout, index)) != 0);
+      for (int index = 0; index < layout.tables().size(); index++) {
+        addIncompleteColumns(connection, index);
+      }
+    }
+  }
+
+  private void addIncompleteColumns(StoreConnection connection, int tableIndex)
+      throws SQLException {
+    List<Column> columns = layout.tables().get(tableIndex).columns();
+    if (!metadata.getKeepsEqualRows()
+        && connection.queryNumber(StoreSchema.formatKeylessRowQuery(layout, tableIndex)) != 0) {
+      incompleteColumns.add(new ColumnId(tableIndex, columns.size()));
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      if (metadata.getPeriodRevision() < Messages.PERIOD_REVISION
+          && columns.get(index).type() == ValueType.PERIOD
+          && connection.queryNumber(StoreSchema.formatNullQuery(tableIndex, index)) != 0) {
+        incompleteColumns.add(new ColumnId(tableIndex, index));
       }
     }
   }
@@ -229,7 +248,8 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
           base == null ? DiffFile.NO_BASE : base.getSnapshotId(),
           computeSubsetId(subset),
           subset,
-          metadata.getKeepsEqualRows());
+          metadata.getKeepsEqualRows(),
+          metadata.getPeriodRevision());
     } catch (SQLException e) {
       throw recordReadError(e);
     } finally {
@@ -250,12 +270,12 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   /** Returns whether a publish of the same rows builds the file again. */
   public boolean isOutdated() {
-    return !canBeBase() || !hasCurrentTokenizer() || mayLackEqualRows();
+    return !canBeBase() || !hasCurrentTokenizer() || mayLackValues();
   }
 
-  /** Returns whether subqueries for some records fail, since their number is unknown. */
-  public boolean mayLackEqualRows() {
-    return !deduplicatedTables.isEmpty();
+  /** Returns whether some subqueries fail, since the export may have lost records or periods. */
+  public boolean mayLackValues() {
+    return !incompleteColumns.isEmpty();
   }
 
   /** Reads all rows, and returns the id that they have if equal ones are stored once. */
@@ -278,7 +298,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
-    List<Task> accepted = mayLackEqualRows() ? refuseRecordReads(tasks, listener) : tasks;
+    List<Task> accepted = mayLackValues() ? refuseIncompleteReads(tasks, listener) : tasks;
     if (accepted.isEmpty()) {
       return;
     }
@@ -289,11 +309,11 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     }
   }
 
-  /** Fails the tasks that read records of {@link #deduplicatedTables}, and returns the others. */
-  private List<Task> refuseRecordReads(List<Task> tasks, Consumer<List<Completion>> listener) {
+  /** Fails the tasks that read one of {@link #incompleteColumns}, and returns the others. */
+  private List<Task> refuseIncompleteReads(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Task> accepted = new ArrayList<>();
     for (Task task : tasks) {
-      if (readsDeduplicatedRecords(task)) {
+      if (readsIncompleteColumn(task)) {
         listener.accept(Completion.failTasks(List.of(task), UnreachedReason.DATABASE_ERROR));
       } else {
         accepted.add(task);
@@ -302,15 +322,16 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     return accepted;
   }
 
-  private boolean readsDeduplicatedRecords(Task task) {
+  private boolean readsIncompleteColumn(Task task) {
     try {
       return Arrays.stream(GoalCodec.decodeMergedSubquery(task.subquery()).atoms())
           .anyMatch(
               atom ->
-                  deduplicatedTables.get(atom.getTableIndex())
-                      && atom.getVariable(
-                              layout.tables().get(atom.getTableIndex()).columns().size())
-                          != Atom.UNUSED);
+                  incompleteColumns.stream()
+                      .anyMatch(
+                          column ->
+                              column.tableIndex() == atom.getTableIndex()
+                                  && atom.getVariable(column.columnIndex()) != Atom.UNUSED));
     } catch (PeerQueryException e) {
       // The evaluator reports a malformed subquery.
       return false;

@@ -70,6 +70,7 @@ final class SnapshotBuilder {
               .setFormatVersion(StoreSchema.FORMAT_VERSION)
               .setFileRevision(StoreSchema.FILE_REVISION)
               .setKeepsEqualRows(diff.keepsEqualRows())
+              .setPeriodRevision(diff.getPeriodRevision())
               .setTokenizerVersion(Words.VERSION)
               .setSnapshotId(diff.getSnapshotId())
               .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
@@ -109,6 +110,7 @@ final class SnapshotBuilder {
         new SummaryBuilder(
             diff.getSnapshotId(),
             diff.getLayout().computeFingerprint(),
+            diff.getPeriodRevision(),
             base == null ? null : base.getSummary());
     for (int tableIndex = 0; tableIndex < writers.size(); tableIndex++) {
       List<Column> columns = diff.getLayout().tables().get(tableIndex).columns();

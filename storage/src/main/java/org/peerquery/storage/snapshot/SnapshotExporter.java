@@ -23,6 +23,7 @@ import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
+import org.peerquery.wire.Messages;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -184,7 +185,8 @@ final class SnapshotExporter {
           usedBase == null ? DiffFile.NO_BASE : usedBase.getId(),
           snapshotId,
           layout,
-          /* keepsEqualRows= */ true);
+          /* keepsEqualRows= */ true,
+          Messages.PERIOD_REVISION);
       return new ExportedState(schema, stateId, snapshotId);
     }
   }

@@ -63,6 +63,12 @@ final class StoreSchema {
                     .collect(Collectors.joining(" OR ")));
   }
 
+  /** Returns the query for whether a column has a NULL. */
+  static String formatNullQuery(int tableIndex, int column) {
+    return "SELECT 1 FROM %s WHERE %s IS NULL LIMIT 1"
+        .formatted(formatTableName(tableIndex), formatColumnName(column));
+  }
+
   /** Returns the index key of {@code operand}. It never descends as the value ascends. */
   static String formatIndexKey(String operand, ValueType type, boolean isLongText) {
     if (isLongText) {

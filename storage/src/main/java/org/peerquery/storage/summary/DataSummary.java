@@ -10,10 +10,13 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Words;
+import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
+import org.peerquery.wire.Messages;
 
 /**
  * The {@link BloomFilter value filters} of one version of a database. They prove most subqueries
@@ -30,6 +33,8 @@ public final class DataSummary {
   /** Whether the filters hold the spellings that this JVM gives words. */
   private final boolean hasSpellings;
 
+  private final int periodRevision;
+
   /** The column of each filter: its table's index in the high half, and its own in the low half. */
   private final long[] keys;
 
@@ -41,6 +46,7 @@ public final class DataSummary {
       long fingerprint,
       boolean hasRepeatableResults,
       boolean hasSpellings,
+      int periodRevision,
       long[] keys,
       BloomFilter[] filters,
       LongConsumer missingFilterListener) {
@@ -49,6 +55,7 @@ public final class DataSummary {
     this.fingerprint = fingerprint;
     this.hasRepeatableResults = hasRepeatableResults;
     this.hasSpellings = hasSpellings;
+    this.periodRevision = periodRevision;
     this.keys = keys;
     this.filters = filters;
     this.missingFilterListener = missingFilterListener;
@@ -61,6 +68,7 @@ public final class DataSummary {
         schema.fingerprint(),
         schema.tables().stream().noneMatch(PublishedTable::isVolatile),
         /* hasSpellings= */ true,
+        Messages.PERIOD_REVISION,
         new long[0],
         new BloomFilter[0],
         missingFilterListener);
@@ -83,6 +91,7 @@ public final class DataSummary {
         summary.getLayoutFingerprint(),
         summary.getHasRepeatableResults(),
         summary.getSpellingVersion().equals(Words.VERSION),
+        summary.getPeriodRevision(),
         keys,
         filters,
         missingFilterListener);
@@ -115,6 +124,14 @@ public final class DataSummary {
   public long getId() {
     long id = stateId ^ BloomFilter.mixHash(fingerprint);
     return id == 0 ? 1 : id;
+  }
+
+  /** Returns whether the filters may lack a period that this release reads in {@code layout}. */
+  public boolean mayLackPeriods(Layout layout) {
+    return periodRevision < Messages.PERIOD_REVISION
+        && layout.tables().stream()
+            .flatMap(table -> table.columns().stream())
+            .anyMatch(column -> column.type() == ValueType.PERIOD);
   }
 
   /** Returns the result of a subquery that this summary excludes. */
@@ -150,6 +167,7 @@ public final class DataSummary {
         fingerprint,
         hasRepeatableResults,
         hasSpellings,
+        periodRevision,
         other.keys,
         other.filters,
         missingFilterListener);
@@ -168,6 +186,7 @@ public final class DataSummary {
         fingerprint,
         hasRepeatableResults,
         hasSpellings,
+        periodRevision,
         newKeys,
         newFilters,
         missingFilterListener);
@@ -178,6 +197,7 @@ public final class DataSummary {
         .setStateId(stateId)
         .setLayoutFingerprint(fingerprint)
         .setHasRepeatableResults(hasRepeatableResults)
+        .setPeriodRevision(periodRevision)
         .setSpellingVersion(hasSpellings ? Words.VERSION : "");
   }
 

@@ -24,11 +24,13 @@ public final class SummaryBuilder {
   private final Map<Long, ByteString> previousFilters = new HashMap<>();
   private long byteCount;
 
-  public SummaryBuilder(long stateId, long layoutFingerprint, @Nullable DataSummary previous) {
+  public SummaryBuilder(
+      long stateId, long layoutFingerprint, int periodRevision, @Nullable DataSummary previous) {
     summary =
         SummaryProto.DataSummary.newBuilder()
             .setStateId(stateId)
             .setLayoutFingerprint(layoutFingerprint)
+            .setPeriodRevision(periodRevision)
             .setHasRepeatableResults(true)
             .setSpellingVersion(Words.VERSION);
     if (previous != null) {

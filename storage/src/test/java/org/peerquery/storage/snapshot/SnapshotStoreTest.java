@@ -490,6 +490,31 @@ class SnapshotStoreTest {
     assertThat(exportSnapshot(catalog, null).computeDeduplicatedId()).isEqualTo(old.getId());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void periodColumnWithANullIsRefusedUntilAnExportReadsAllSpellings(boolean hasChanged)
+      throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('1793'), (NULL)",
+            "tables: all\ntypes: {t.v: period}");
+    Snapshot exported = exportSnapshot(catalog, null);
+    Snapshot old = applyRowsOfRelease020(exported.getId(), exported.getLayout(), "1793", null);
+    Goal values = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
+    assertThat(evaluateGoal(old, values).result().failure()).isNotNull();
+    assertThat(old.getSummary().mayLackPeriods(old.getLayout())).isTrue();
+
+    if (hasChanged) {
+      SqliteFixture.executeSql(directory, "UPDATE t SET v = 'um 1790' WHERE v IS NULL");
+    }
+    Snapshot current = exportSnapshot(catalog, old);
+
+    assertThat(evaluateGoal(current, values).result().rows().toString())
+        .contains(hasChanged ? "1790" : "1793");
+    assertThat(current.getSummary().mayLackPeriods(current.getLayout())).isFalse();
+  }
+
   @Test
   void diffIsNotAppliedToADamagedBase() throws Exception {
     Catalog catalog = createLargeCatalog(100);
@@ -728,7 +753,7 @@ class SnapshotStoreTest {
         snapshot, Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1));
   }
 
-  /** Replaces the stored snapshot by one from a diff without ordinals and keeps_equal_rows. */
+  /** Replaces the stored snapshot by one from a diff without ordinals and later fields. */
   private Snapshot applyRowsOfRelease020(long snapshotId, Layout layout, String... values)
       throws IOException {
     Path file = directory.resolve("diff");
@@ -737,7 +762,12 @@ class SnapshotStoreTest {
         diff.insertRow(PackedValues.packRow(new Row(new Object[] {value})));
       }
       diff.finishTable();
-      diff.writeFooter(DiffFile.NO_BASE, snapshotId, layout, /* keepsEqualRows= */ false);
+      diff.writeFooter(
+          DiffFile.NO_BASE,
+          snapshotId,
+          layout,
+          /* keepsEqualRows= */ false,
+          /* periodRevision= */ 0);
     }
     store.deleteSnapshot(snapshotId);
     return store.applyDiff(file, SnapshotProgress.IGNORED);

@@ -18,6 +18,7 @@ import org.peerquery.model.Row;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.wire.Messages;
 import org.peerquery.wire.PackedValues;
 
 class TableDifferTest {
@@ -52,7 +53,12 @@ class TableDifferTest {
         assertThat(differ.finishTable(() -> {}).getRowCount()).isEqualTo(Set.copyOf(values).size());
       }
       diff.finishTable();
-      diff.writeFooter(DiffFile.NO_BASE, 1, base.getLayout(), /* keepsEqualRows= */ true);
+      diff.writeFooter(
+          DiffFile.NO_BASE,
+          1,
+          base.getLayout(),
+          /* keepsEqualRows= */ true,
+          Messages.PERIOD_REVISION);
     }
 
     List<ByteString> insertedRows = new ArrayList<>();

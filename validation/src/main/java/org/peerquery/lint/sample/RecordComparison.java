@@ -145,7 +145,10 @@ final class RecordComparison {
     }
     DatePeriod period = DatePeriod.parsePeriod(text);
     DatePeriod storedPeriod = DatePeriod.parsePeriod(stored);
-    // Two texts of four digits need not be years.
+    if (period != null && period.equals(storedPeriod)) {
+      return true;
+    }
+    // Two numbers need not be years.
     if (period != null && storedPeriod != null && (text.contains("-") || stored.contains("-"))) {
       // A range that returns as one of its ends, unchanged, has lost the other like a cell.
       return period.containsPeriod(storedPeriod) || List.of(stored.split("/", -1)).contains(text);

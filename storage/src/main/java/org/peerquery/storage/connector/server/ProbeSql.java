@@ -1,6 +1,7 @@
 package org.peerquery.storage.connector.server;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ record ProbeSql(Probe probe, String clauses, List<@Nullable Object> parameters) 
             case PATTERN, CASELESS_PATTERN -> {
               parameters.add(text);
               yield dialect.formatPatternCondition(column, part.kind() != Probe.Kind.PATTERN);
+            }
+            case NEGATED_PATTERNS -> {
+              parameters.addAll(part.parameters());
+              String condition = "NOT (" + dialect.formatPatternCondition(column, false) + ")";
+              yield String.join(" AND ", Collections.nCopies(part.parameters().size(), condition));
             }
             default -> formatRange(order, part.parameters(), parameters);
           });

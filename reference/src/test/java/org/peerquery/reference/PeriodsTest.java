@@ -1,0 +1,51 @@
+package org.peerquery.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.peerquery.model.DatePeriod;
+import org.peerquery.model.ValueFunction.PeriodFunction;
+
+final class PeriodsTest {
+  private static final List<List<String>> DATE_PARTS =
+      List.of(
+          List.of("", "", "", "", "um ", "Circa ", "ca.", "c. ", "c ", "-", "Y", "Y-", " "),
+          List.of(
+              "1790", "1793", "1800", "950", "0950", "95", "9", "0000", "9999", "179X", "17xx",
+              "00XX", "95X", "090", "17930", "..", ""),
+          List.of("", "", "", "", "-06", "-00", "-XX", "-13", "-21", "-24", "s", "'s", "er"),
+          List.of("", "", "", "", "", "-05", "-31", "-00", "-XX", "-05T10:30Z"),
+          List.of("", "", "", "?", "~", "%"));
+  private static final List<String> SEPARATORS = List.of("/", "/", "-", "–", " - ");
+
+  @Test
+  void bothParsersReadRandomSpellingsAlike() {
+    Random random = new Random(1);
+    int periodCount = 0;
+    for (int index = 0; index < 30_000; index++) {
+      String text = generateDate(random);
+      if (random.nextBoolean()) {
+        text += SEPARATORS.get(random.nextInt(SEPARATORS.size())) + generateDate(random);
+      }
+      String canonical = DatePeriod.normalizeSpelling(text);
+      assertThat(Periods.applyFunction(PeriodFunction.PERIOD, List.of(text)))
+          .as(text)
+          .isEqualTo(canonical);
+      if (canonical != null) {
+        periodCount++;
+        assertThat(DatePeriod.parsePeriod(canonical)).isEqualTo(DatePeriod.parsePeriod(text));
+      }
+    }
+    assertThat(periodCount).isGreaterThan(2_000);
+  }
+
+  private static String generateDate(Random random) {
+    StringBuilder text = new StringBuilder();
+    for (List<String> choices : DATE_PARTS) {
+      text.append(choices.get(random.nextInt(choices.size())));
+    }
+    return text.toString();
+  }
+}
