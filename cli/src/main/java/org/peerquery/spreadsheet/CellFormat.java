@@ -39,7 +39,8 @@ record CellFormat(
       new CellFormat(
           ValueType.PERIOD,
           "",
-          DatePeriod::normalizeSpelling,
+          // The catalog keeps the spelling, and with it a qualifier such as circa.
+          cell -> DatePeriod.parsePeriod(cell) == null ? null : cell,
           // A period cannot hold a day without its month, as in 1793-00-15.
           Pattern.compile("-00-(?!00)").asPredicate());
 
@@ -48,6 +49,8 @@ record CellFormat(
 
   /** The years 1400 to 2099. */
   private static final Pattern COMMON_YEAR_SUFFIX = Pattern.compile("(1[4-9]|20)\\d\\d$");
+
+  private static final Pattern ZERO_FRACTION_SUFFIX = Pattern.compile("[.,]00?$");
 
   private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
@@ -99,6 +102,19 @@ record CellFormat(
             cell -> Values.parseCanonical(ValueType.BOOLEAN, cell.toLowerCase(Locale.ROOT)),
             _ -> false));
     return formats;
+  }
+
+  /** Returns a format that also reads the integers of this one as programs write floats: 17.0. */
+  CellFormat allowZeroFraction() {
+    return new CellFormat(
+        type,
+        option,
+        cell -> parser.apply(removeZeroFraction(cell)),
+        cell -> mayBeIdentifier.test(removeZeroFraction(cell)));
+  }
+
+  private static String removeZeroFraction(String cell) {
+    return cell.endsWith("0") ? ZERO_FRACTION_SUFFIX.matcher(cell).replaceFirst("") : cell;
   }
 
   /** Refuses leading zeros, which mark an identifier, and decimals that SQLite would round. */

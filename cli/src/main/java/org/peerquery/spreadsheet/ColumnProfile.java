@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DatePeriod;
+import org.peerquery.model.PeriodCounter;
 import org.peerquery.model.ValueType;
 
 /**
@@ -26,6 +27,9 @@ final class ColumnProfile {
       Pattern.compile("-?\\d([.,]\\d+)?[Ee][+-]\\d+");
 
   private static final Pattern ZERO_FRACTION = Pattern.compile("-?\\d+[.,](00?)");
+
+  /** Finds the names that make an integer column local. */
+  private static final Pattern KEY_NAME = Pattern.compile("[._]id$");
 
   private record Cell(long line, String text) {
     String formatExcerpt() {
@@ -45,7 +49,9 @@ final class ColumnProfile {
   /** The number of zeros in the first fraction that has no other digit, or 0. */
   private int zeroFractionLength;
 
-  private boolean hasOnlyPeriods = true;
+  private final PeriodCounter periods = new PeriodCounter();
+  private @Nullable Cell firstUnreadPeriod;
+  private @Nullable Cell firstWithoutIsoPeriod;
   private boolean hasDay;
   private @Nullable Cell firstRejected;
   private @Nullable Cell firstWithNoBreakSpace;
@@ -57,12 +63,19 @@ final class ColumnProfile {
     this.name = name;
     this.declaredType = declaredType;
     this.allFormats = allFormats;
+    // A decimal column would be shared, and so join neither its parent nor only within its archive.
+    boolean expectsIntegers = declaredType == ValueType.INTEGER || KEY_NAME.matcher(name).find();
     this.formats =
         new ArrayList<>(
             declaredType == ValueType.PERIOD
                 ? List.of(CellFormat.PERIOD)
                 : allFormats.stream()
                     .filter(format -> declaredType == null || format.type() == declaredType)
+                    .map(
+                        format ->
+                            expectsIntegers && format.type() == ValueType.INTEGER
+                                ? format.allowZeroFraction()
+                                : format)
                     .toList());
   }
 
@@ -82,12 +95,7 @@ final class ColumnProfile {
       firstInScientificNotation = cell;
     }
     maxLength = Math.max(maxLength, text.length());
-    if (hasOnlyPeriods) {
-      DatePeriod period = DatePeriod.parsePeriod(text);
-      hasOnlyPeriods = period != null;
-      recordPossibleIdentifier(CellFormat.PERIOD, cell);
-      hasDay |= period != null && period.first().equals(period.last());
-    }
+    recordPeriod(cell);
     if (formats.isEmpty()) {
       return;
     }
@@ -113,6 +121,26 @@ final class ColumnProfile {
     if (formats.isEmpty()) {
       firstRejected = cell;
     }
+  }
+
+  private void recordPeriod(Cell cell) {
+    if (!periods.addValue(cell.text()) && firstUnreadPeriod == null) {
+      firstUnreadPeriod = cell;
+    }
+    if (firstWithoutIsoPeriod != null) {
+      return;
+    }
+    if (DatePeriod.isIsoPeriod(cell.text())) {
+      recordPossibleIdentifier(CellFormat.PERIOD, cell);
+      hasDay = hasDay || isDay(cell.text());
+    } else {
+      firstWithoutIsoPeriod = cell;
+    }
+  }
+
+  private static boolean isDay(String text) {
+    DatePeriod period = DatePeriod.parsePeriod(text);
+    return period != null && period.first().equals(period.last());
   }
 
   /** A program writes whole numbers in one way, so 1962.0 beside 1962.00 may be two identifiers. */
@@ -146,7 +174,7 @@ final class ColumnProfile {
               .formatted(firstRejected.text(), name, declaredType.getWireName()));
     }
     // Without a whole date, 1985-12 or 1962/1963 may be a shelfmark.
-    if (formats.isEmpty() && declaredType == null && hasOnlyPeriods && hasDay) {
+    if (formats.isEmpty() && declaredType == null && firstWithoutIsoPeriod == null && hasDay) {
       return checkNoIdentifier(file, CellFormat.PERIOD);
     }
     if (formats.isEmpty() || (declaredType == null && sample.isEmpty())) {
@@ -183,6 +211,11 @@ final class ColumnProfile {
     } else if (!formats.isEmpty()) {
       notes.add("it is empty");
     }
+    if (firstUnreadPeriod != null && periods.getUnreadCount() > 0) {
+      notes.add(
+          "values that OVERLAPS cannot read: %d, such as %s"
+              .formatted(periods.getUnreadCount(), firstUnreadPeriod.formatExcerpt()));
+    }
     if (firstWithNoBreakSpace != null) {
       notes.add(
           firstWithNoBreakSpace.formatExcerpt()
@@ -207,9 +240,21 @@ final class ColumnProfile {
         .filter(format -> 2 * listInvalidCells(format).size() <= sample.size())
         .map(
             format ->
-                listInvalidCells(format).stream().findFirst().orElse(rejected).formatExcerpt()
-                    + " is not a valid "
-                    + format.type().getWireName());
+                explainCell(
+                    listInvalidCells(format).stream().findFirst().orElse(rejected), format.type()));
+  }
+
+  /** A partial date among whole ones would make the column a period, so it is not the cause. */
+  private String explainCell(Cell invalid, ValueType type) {
+    if (type != ValueType.DATE
+        || firstWithoutIsoPeriod == null
+        || !DatePeriod.isIsoPeriod(invalid.text())) {
+      return invalid.formatExcerpt() + " is not a valid " + type.getWireName();
+    }
+    return firstWithoutIsoPeriod.formatExcerpt()
+        + (DatePeriod.parsePeriod(firstWithoutIsoPeriod.text()) == null
+            ? " is not a valid period"
+            : " would lose its spelling as a period");
   }
 
   private List<Cell> listInvalidCells(CellFormat format) {

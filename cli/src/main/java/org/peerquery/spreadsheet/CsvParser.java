@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,8 +79,9 @@ final class CsvParser {
       throw createError(
           "this is a pipe or a device, which cannot be read twice. Save it as a file.");
     }
-    if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
-      throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
+    Optional<String> otherFormat = FormatCheck.findOtherFormat(path, options.encoding());
+    if (otherFormat.isPresent()) {
+      throw createError("this is not CSV, but " + otherFormat.get());
     }
     if (!options.encoding().equals(StandardCharsets.UTF_8)) {
       checkNotMostlyUtf8();
