@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NameCheck;
@@ -27,7 +26,6 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.model.Volunteering;
 import org.peerquery.storage.config.PeerConfig.Name;
-import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -46,9 +44,9 @@ import org.yaml.snakeyaml.resolver.Resolver;
  * Reads YAML nodes, not objects: nodes have line numbers, and {@code no} or {@code 007} stays text.
  */
 final class PeerConfigParser {
-  /** Literals, quoted names and block comments. */
-  private static final Pattern QUOTED_SQL =
-      Pattern.compile("(?s)'[^']*'|\"[^\"]*\"|`[^`]*`|\\[[^]]*]|(\\$\\w*\\$).*?\\1|/\\*.*?\\*/");
+  /** A line with a {@code #} that looks like part of a value. */
+  private static final Pattern LINE_WITH_NUMBER_SIGN =
+      Pattern.compile("(?m)^[ \\t]*+[^#\\s][^#\\n]*[ \\t](#\\S.*)");
 
   private static final long MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 64;
@@ -106,18 +104,21 @@ final class PeerConfigParser {
 
   private final Path file;
   private final Publishing publishingDefaults;
+  private final String fileText;
+  private final ScalarCheck scalars;
 
   PeerConfigParser(Path file, Publishing publishingDefaults) {
     this.file = file;
     this.publishingDefaults = publishingDefaults;
+    this.fileText = readFile(file);
+    this.scalars = new ScalarCheck(fileText);
   }
 
   PeerConfig parseConfig() {
-    String text = readFile();
     try {
-      return parseSettings(readSettings(parseDocument(text), TOP_LEVEL_KEYS));
+      return parseSettings(readSettings(parseDocument(), TOP_LEVEL_KEYS));
     } catch (PeerQueryException e) {
-      int index = text.indexOf(NO_BREAK_SPACE);
+      int index = fileText.indexOf(NO_BREAK_SPACE);
       if (index < 0) {
         throw e;
       }
@@ -125,7 +126,7 @@ final class PeerConfigParser {
           e.getCode(),
           e.getMessage()
               + "\nLine "
-              + text.substring(0, index + 1).lines().count()
+              + fileText.substring(0, index + 1).lines().count()
               + " has a no-break space (U+00A0), which is no white space in YAML. Replace it with a plain space.",
           e);
     }
@@ -160,11 +161,11 @@ final class PeerConfigParser {
         readList(settings.get("shared"), this::readName),
         readList(settings.get("peer_scoped"), this::readName),
         readMap(settings.get("types"), this::parseType),
-        readMap(settings.get("null_values"), node -> readList(node, this::readText)),
+        readMap(settings.get("null_values"), node -> readList(node, this::readCell)),
         readMap(settings.get("primary_keys"), this::readColumnNames),
         readMap(settings.get("references"), this::readName),
         readMap(settings.get("records"), this::readColumnNames),
-        readMap(settings.get("defaults"), this::readText),
+        readMap(settings.get("defaults"), this::readCell),
         readList(settings.get("code_tables"), this::readName),
         readMap(settings.get("links"), this::parseLink));
   }
@@ -193,31 +194,38 @@ final class PeerConfigParser {
     return template;
   }
 
-  private String readFile() {
+  private static String readFile(Path file) {
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
-        throw createFileError("is larger than the limit of " + MAX_FILE_BYTES + " bytes.");
+        throw createFileError(file, "is larger than the limit of " + MAX_FILE_BYTES + " bytes.");
       }
       return Files.readString(file);
     } catch (NoSuchFileException e) {
-      throw createFileError("does not exist. Draft it with `peerquery peer init`.");
+      throw createFileError(file, "does not exist. Draft it with `peerquery peer init`.");
     } catch (CharacterCodingException e) {
-      throw createFileError("is not encoded in UTF-8. Save it as UTF-8.");
+      throw createFileError(file, "is not encoded in UTF-8. Save it as UTF-8.");
     } catch (IOException e) {
-      throw createFileError("cannot be read: " + e.getMessage());
+      throw createFileError(file, "cannot be read: " + e.getMessage());
     }
   }
 
-  private @Nullable Node parseDocument(String text) {
+  private @Nullable Node parseDocument() {
     try {
       LoaderOptions options = new LoaderOptions();
-      StreamReader reader = new StreamReader(text);
+      StreamReader reader = new StreamReader(fileText);
       return new Composer(new ParserImpl(reader, options), new Resolver(), options).getSingleNode();
     } catch (MarkedYAMLException e) {
+      Matcher numberSign = LINE_WITH_NUMBER_SIGN.matcher(fileText);
       throw PeerConfig.createError(
-          file, e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem());
+          file,
+          e.getProblemMark().getLine() + 1,
+          "invalid YAML: "
+              + e.getProblem()
+              + (numberSign.find()
+                  ? ". Outside quotes, YAML reads `%s` as a comment.".formatted(numberSign.group(1))
+                  : ""));
     } catch (YAMLException e) {
-      throw createFileError("cannot be read as UTF-8 YAML: " + e.getMessage());
+      throw createFileError(file, "cannot be read as UTF-8 YAML: " + e.getMessage());
     }
   }
 
@@ -275,7 +283,7 @@ final class PeerConfigParser {
 
   private String readLine(Map<String, Node> settings, String setting) {
     Node node = settings.get(setting);
-    String text = node == null || isNull(node) ? "" : readText(node).strip();
+    String text = node == null || isNull(node) ? "" : readScalar(node).getValue().strip();
     if (node != null && !Volunteering.isValidLine(text)) {
       throw createError(node, Volunteering.formatLineRule(setting));
     }
@@ -371,15 +379,15 @@ final class PeerConfigParser {
   private PeerConfig.SavedSearch parseSearch(Node node) {
     Map<String, Node> settings =
         readSettings(node, List.of("title", "sql", "parameters", "public", "counts"));
-    String title = readOptionalText(settings.get("title"));
-    String sql = readOptionalText(settings.get("sql"));
+    Node title = settings.get("title");
+    Node sql = settings.get("sql");
     if (title == null || sql == null) {
       throw createError(node, "each entry of `searches` needs `title` and `sql`.");
     }
     return new PeerConfig.SavedSearch(
-        title,
-        sql,
-        readList(settings.get("parameters"), this::readText),
+        readScalar(title).getValue(),
+        readSql(sql),
+        readList(settings.get("parameters"), label -> readScalar(label).getValue()),
         readFlag(settings, "public"),
         parseCounts(settings.get("counts")));
   }
@@ -486,33 +494,35 @@ final class PeerConfigParser {
     return node == null ? null : readText(node);
   }
 
-  /**
-   * YAML joins the lines of all but a literal block, so a comment could swallow the condition that
-   * hides rows.
-   */
   private String readViewSql(Node node, PeerConfig.Database database) {
-    String sql = readText(node);
-    ScalarStyle style = ((ScalarNode) node).getScalarStyle();
-    int firstLine = node.getStartMark().getLine() + (style == ScalarStyle.FOLDED ? 1 : 0);
-    int lastLine = node.getEndMark().getLine() - (node.getEndMark().getColumn() == 0 ? 1 : 0);
-    if (style != ScalarStyle.LITERAL && lastLine > firstLine && hasLineComment(sql, database)) {
-      throw createError(
-          node,
-          "YAML joins this view's lines, so its line comment would hide the SQL after it. Start the view with `|`, or write the comment as `/* ... */`.");
-    }
-    return sql;
+    refuseProblem(node, ScalarCheck.findFoldedComment(readScalar(node), database.isMariaDb()));
+    return readSql(node);
   }
 
-  /** Tests both readings of a backslash, since that depends on the database's settings. */
-  private static boolean hasLineComment(String sql, PeerConfig.Database database) {
-    return Stream.of(sql, sql.replaceAll("\\\\.", "?"))
-        .map(text -> QUOTED_SQL.matcher(text).replaceAll("?"))
-        .anyMatch(text -> text.contains("--") || (database.isMariaDb() && text.contains("#")));
+  private String readSql(Node node) {
+    refuseProblem(node, scalars.findTruncatedSql(readScalar(node)));
+    return readText(node);
+  }
+
+  private String readCell(Node node) {
+    refuseProblem(node, scalars.findCellProblem(readScalar(node)));
+    return readText(node);
   }
 
   private String readText(Node node) {
+    refuseProblem(node, ScalarCheck.findValueProblem(readScalar(node)));
+    return readScalar(node).getValue();
+  }
+
+  private void refuseProblem(Node node, @Nullable String problem) {
+    if (problem != null) {
+      throw createError(node, problem);
+    }
+  }
+
+  private ScalarNode readScalar(Node node) {
     if (node instanceof ScalarNode scalar && !isNull(node)) {
-      return scalar.getValue();
+      return scalar;
     }
     throw createError(
         node,
@@ -527,7 +537,7 @@ final class PeerConfigParser {
     return PeerConfig.createError(file, node.getStartMark().getLine() + 1, message);
   }
 
-  private PeerQueryException createFileError(String message) {
+  private static PeerQueryException createFileError(Path file, String message) {
     return new PeerQueryException(ErrorCode.INVALID_CONFIGURATION, file + " " + message);
   }
 }
