@@ -59,6 +59,9 @@ final class PeriodParser {
     if (timestamp.matches()) {
       return parseDate(timestamp.group(1));
     }
+    if (text.indexOf('-') < 0 && text.indexOf('–') < 0) {
+      return null;
+    }
     Matcher range = YEAR_RANGE.matcher(text);
     return range.matches() ? parseRange(range.group(1), range.group(2)) : null;
   }
