@@ -96,6 +96,21 @@ class ConfigDraftTest {
   }
 
   @Test
+  void keepsUncertainDatesAsTextAndCountsThoseThatAreNoPeriod() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE t (made DATE, number TEXT);
+        INSERT INTO t VALUES ('1793-06', '1001'), ('um 1790', '1002'), ('1885-1892', '1003'), ('Easter', '1003a');
+        CREATE TABLE u (made DATE); INSERT INTO u VALUES ('1793-06-05'), ('1538-09-20~');
+        """);
+    Catalog catalog = openCatalog(directory, draft);
+    assertThat(scanRows(catalog, 1)).containsExactly("[1793-06-05]", "[1538-09-20~]");
+    assertThat(LostValues.countLostValues(catalog, Deadline.afterMillis(60_000)))
+        .extracting(table -> table.unreadPeriodsByColumn().toString())
+        .containsExactly("{made=1}", "{}");
+  }
+
+  @Test
   void draftsRecordsAndProposesCodeTablesDefaultsAndRowNumbers() throws Exception {
     List<String> notes =
         writeDraft(
