@@ -32,7 +32,7 @@ pass through the existing casts to text, which cancel. `CycleCheck` needs one id
 
 ## Indexes
 
-Each accepted spelling begins with its first year, which is why `179X` and `c. 1793` are not accepted. A B-tree finds the periods that begin in
+At first each accepted spelling began with its first year; [period-spellings.md](period-spellings.md) ends that. A B-tree finds the periods that begin in
 the searched years. Earlier ranges are found by testing the earlier index entries for a slash inside SQLite. That is linear in the index. A partial index
 of ranges in snapshots would remove it, and was not built: see the row for one day below.
 

@@ -70,6 +70,10 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
     };
   }
 
+  public boolean hasPeriodPattern() {
+    return !patterns.isEmpty() && patterns.stream().anyMatch(PeriodPattern.class::isInstance);
+  }
+
   /** Returns a period that each member overlaps, or null if no pattern requires one. */
   public @Nullable DatePeriod findRequiredPeriod() {
     List<PeriodPattern> required = listRequiredPatterns(PeriodPattern.class);

@@ -89,6 +89,9 @@ final class ExpressionEncoder {
 
   int findDomainIndex(Domain domain) {
     requiredRevision = Math.max(requiredRevision, DomainCodec.findRequiredRevision(domain));
+    if (domain.hasPeriodPattern()) {
+      requiredRevision = Math.max(requiredRevision, Messages.PERIOD_REVISION);
+    }
     return domains.addElement(DefinitionCache.DOMAINS.encodeDefinition(domain));
   }
 

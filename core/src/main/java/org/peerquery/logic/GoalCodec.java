@@ -3,7 +3,12 @@ package org.peerquery.logic;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.Messages;
 
@@ -25,6 +30,30 @@ public final class GoalCodec {
             .mergeHeader(OutputSources.createHeader(subquery))
             .build()
             .toByteArray());
+  }
+
+  /** Also requires the current spellings of periods, if a goal reads a period of {@code layout}. */
+  public static EncodedSubquery encodeSubquery(Subquery subquery, Layout layout) {
+    EncodedSubquery encoded = encodeSubquery(subquery);
+    boolean readsPeriod =
+        subquery.goals().stream()
+            .flatMap(
+                goal ->
+                    Stream.concat(
+                        Stream.of(goal.required()), goal.groups().stream().flatMap(List::stream)))
+            .flatMap(part -> part.atoms().stream())
+            .anyMatch(
+                atom -> readsPeriod(atom, layout.tables().get(atom.getTableIndex()).columns()));
+    return readsPeriod ? encoded.requirePeriodSpellings() : encoded;
+  }
+
+  private static boolean readsPeriod(Atom atom, List<Column> columns) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).type() == ValueType.PERIOD && atom.getVariable(index) != Atom.UNUSED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static MergedSubquery decodeMergedSubquery(EncodedSubquery encoded) {

@@ -25,6 +25,9 @@ public final class Messages {
   /** The revision that added word patterns. */
   public static final int SEARCH_REVISION = 1;
 
+  /** The revision that added period patterns. */
+  public static final int OVERLAPS_REVISION = 2;
+
   /** The revision that added counts. */
   public static final int COUNT_REVISION = 3;
 

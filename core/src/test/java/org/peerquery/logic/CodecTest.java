@@ -11,8 +11,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -20,6 +23,7 @@ import org.peerquery.model.ValueType;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.proto.SubqueryProto.Expressions.Kind;
 import org.peerquery.wire.ByteFuzzer;
+import org.peerquery.wire.Messages;
 
 /** Tests the wire formats on messages that use each kind of function, domain and constraint. */
 final class CodecTest {
@@ -112,6 +116,25 @@ final class CodecTest {
         SubqueryProto.Selection.newBuilder().setRequiredRevision(99).build().toByteArray();
     assertThatThrownBy(() -> SelectionCodec.decodeSelection(selection))
         .hasMessageContaining("unknown revision 99");
+  }
+
+  @Test
+  void subqueryRequiresThePeriodRevisionOnlyIfItReadsAPeriod() {
+    Column period = new Column("written", ValueType.PERIOD, false, false, false, null);
+    Column text = new Column("title", ValueType.TEXT, false, false, false, null);
+    Conjunction part =
+        new Conjunction(
+            List.of(new Atom(0, new int[] {0, Atom.UNUSED}, false)), List.of(), List.of());
+    Subquery subquery = new Subquery(1, List.of(new Goal(1, 0, part, List.of())));
+    for (List<Column> columns : List.of(List.of(period, text), List.of(text, period))) {
+      Layout layout = new Layout(List.of(new Table("letter", columns)));
+      byte[] bytes = GoalCodec.encodeSubquery(subquery, layout).getBytes();
+      assertThat(
+              parseMessage(SubqueryProto.Subquery.parser(), bytes)
+                  .getHeader()
+                  .getRequiredRevision())
+          .isEqualTo(columns.getFirst().equals(period) ? Messages.PERIOD_REVISION : 0);
+    }
   }
 
   @Test

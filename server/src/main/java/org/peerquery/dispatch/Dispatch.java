@@ -44,9 +44,11 @@ record Dispatch(
       return null;
     }
     summaries.recordSubquery(subquery.peer());
+    // An earlier release closes its stream at a selection's revision, but fails only this subquery.
+    boolean testsPeriods = filters.stream().anyMatch(filter -> filter.domain().hasPeriodPattern());
     return new Target(
         subquery.peer(),
-        subquery.subquery(),
+        testsPeriods ? subquery.subquery().requirePeriodSpellings() : subquery.subquery(),
         filters == selection.filters()
             ? null
             : SelectionCodec.encodeSelection(selection.withFilters(filters)),

@@ -245,7 +245,7 @@ final class ChaseFallback {
             List.of());
     return new PeerSubquery(
         table.peer(),
-        GoalCodec.encodeSubquery(new Subquery(layout.computeFingerprint(), List.of(goal))),
+        GoalCodec.encodeSubquery(new Subquery(layout.computeFingerprint(), List.of(goal)), layout),
         List.of());
   }
 
