@@ -16,6 +16,7 @@ import org.peerquery.reference.CaseFile;
 final class RandomKeyChain {
   private static final int MAX_HOP_COUNT = 6;
   private static final int MAX_CYCLE_LENGTH = 3;
+  private static final String NETWORK_SCOPE = "SET JOIN SCOPE NETWORK";
 
   private enum KeyForm {
     /** One row for each letter. */
@@ -41,6 +42,8 @@ final class RandomKeyChain {
    */
   private boolean isOnCycle;
 
+  private boolean hasCycle;
+
   RandomKeyChain(int seed) {
     this.seed = seed;
     random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -48,7 +51,7 @@ final class RandomKeyChain {
 
   CaseFile drawCase() {
     int hopCount = 2 + random.nextInt(MAX_HOP_COUNT - 1);
-    boolean hasCycle = random.nextInt(3) == 0;
+    hasCycle = random.nextInt(3) == 0;
     int cycleStart =
         hasCycle ? Math.max(1, hopCount - 1 - random.nextInt(MAX_CYCLE_LENGTH - 1)) : hopCount;
     List<Peer> peers = new ArrayList<>(List.of(addPeer("p0", KeyForm.FLAT)));
@@ -70,6 +73,14 @@ final class RandomKeyChain {
       queries.add(drawQuery(peers.get(index), letters.subList(0, letterCount)));
     }
     return new CaseFile("chain" + seed, null, caseFilePeers, mappings, queries);
+  }
+
+  /**
+   * Returns whether each answer must be complete. Rewriting need not close on a cycle, and the
+   * chase that then completes an answer passes no network-scoped mapping.
+   */
+  boolean guaranteesCompleteAnswers() {
+    return !hasCycle || mappings.values().stream().noneMatch(sql -> sql.startsWith(NETWORK_SCOPE));
   }
 
   private String drawOne(String... choices) {
@@ -228,9 +239,9 @@ final class RandomKeyChain {
     String units = source.name() + ".unit u";
     String unitCells = unitKey + (target.form() == KeyForm.SURROGATE ? ", " + unitCode : "");
     StringJoiner sql = new StringJoiner(";\n", "", ";\n");
-    // Rewriting need not close on a network-scoped cycle, and no chase completes it.
+    // On a network-scoped cycle, a plan can take minutes to reach its limit.
     if (random.nextInt(3) == 0 && !isOnCycle) {
-      sql.add("SET JOIN SCOPE NETWORK");
+      sql.add(NETWORK_SCOPE);
     }
     if (readsOnlyUnitKeys) {
       sql.add("SET KEYS BY ROW");
