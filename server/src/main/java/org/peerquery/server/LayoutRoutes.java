@@ -3,6 +3,8 @@ package org.peerquery.server;
 import static org.peerquery.server.JsonArrays.writeObjects;
 import static org.peerquery.server.JsonArrays.writeStrings;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,11 +106,8 @@ final class LayoutRoutes {
                 json.writeStringField("name", table.table());
                 json.writeNumberField("row_count", table.progress().rowCount());
                 json.writeBooleanField("truncated", !table.progress().complete());
-                json.writeObjectFieldStart("lost_values");
-                for (Map.Entry<String, Long> count : table.countsByColumn().entrySet()) {
-                  json.writeNumberField(count.getKey(), count.getValue());
-                }
-                json.writeEndObject();
+                writeCounts(json, "lost_values", table.countsByColumn());
+                writeCounts(json, "unread_periods", table.unreadPeriodsByColumn());
               });
         });
   }
@@ -119,6 +118,15 @@ final class LayoutRoutes {
       throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "the parameter `name` is missing");
     }
     return acceptLayout(call, () -> catalog.acceptView(name));
+  }
+
+  private static void writeCounts(JsonGenerator json, String name, Map<String, Long> counts)
+      throws IOException {
+    json.writeObjectFieldStart(name);
+    for (Map.Entry<String, Long> count : counts.entrySet()) {
+      json.writeNumberField(count.getKey(), count.getValue());
+    }
+    json.writeEndObject();
   }
 
   private CompletableFuture<ApiResponse> acceptLayout(
