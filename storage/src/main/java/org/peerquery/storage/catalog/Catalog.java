@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -72,10 +75,13 @@ public final class Catalog {
    */
   private final Map<List<String>, Long> stateIdsByKeyCheckSqls = new ConcurrentHashMap<>();
 
+  /** The id of the last state in which each check of the schema passed. */
+  private final Map<SpellingCheck, Long> stateIdsBySpellingCheck = new ConcurrentHashMap<>();
+
   /** The {@code fromSql} of each table in which a {@link NormalFormMonitor} found a collision. */
   private final Set<String> collidingTableSqls = ConcurrentHashMap.newKeySet();
 
-  /** Whether a key check has failed since {@code schema} was built. */
+  /** Whether a check of keys or spellings has failed since {@code schema} was built. */
   private volatile boolean hasFailedKeyCheck;
 
   /** When to rebuild a schema that withholds a table for a reason outside its digest, or null. */
@@ -94,6 +100,10 @@ public final class Catalog {
     List<List<String>> passedSqls = built.keyChecks().stream().map(Schema.KeyCheck::sqls).toList();
     stateIdsByKeyCheckSqls.keySet().retainAll(passedSqls);
     passedSqls.forEach(sqls -> stateIdsByKeyCheckSqls.putIfAbsent(sqls, 0L));
+    stateIdsBySpellingCheck
+        .keySet()
+        .retainAll(
+            built.tables().stream().flatMap(table -> table.spellingChecks().stream()).toList());
   }
 
   /**
@@ -270,20 +280,24 @@ public final class Catalog {
 
   private Schema resolveSchemaAndKeys(Session session, long digest) throws SQLException {
     Schema current = resolveSchema(session, digest);
-    if (current.keyChecks().isEmpty()) {
+    List<PublishedTable> tables =
+        Stream.concat(
+                current.keyChecks().stream().map(Schema.KeyCheck::table),
+                current.tables().stream().filter(table -> !table.spellingChecks().isEmpty()))
+            .distinct()
+            .toList();
+    if (tables.isEmpty()) {
       return current;
     }
-    List<PublishedTable> tables =
-        current.keyChecks().stream().map(Schema.KeyCheck::table).distinct().toList();
     session.prepareTables(tables);
     return verifyKeys(current, session, tables) ? current : resolveSchema(session, digest);
   }
 
   /**
    * Returns whether the primary keys that {@code candidate} gives the prepared {@code tables} are
-   * unique in the snapshot of {@code session}. If not, the next {@link #resolveSchema} builds the
-   * schema again. A check can scan its table once for each state, so a subquery runs it only for a
-   * row that a {@link PublishedTable.KeyMonitor} reports.
+   * unique in the snapshot of {@code session}, and their spellings are its own. If not, the next
+   * {@link #resolveSchema} builds the schema again. A check can scan its table once for each state,
+   * so a subquery runs it only for a row that a {@link PublishedTable.KeyMonitor} reports.
    */
   public boolean verifyKeys(Schema candidate, Session session, List<PublishedTable> tables)
       throws SQLException {
@@ -302,6 +316,51 @@ public final class Catalog {
       }
       stateIdsByKeyCheckSqls.put(check.sqls(), stateId);
     }
+    return verifySpellings(session, tables);
+  }
+
+  private boolean verifySpellings(Session session, List<PublishedTable> tables)
+      throws SQLException {
+    Set<SpellingCheck> seenChecks = new HashSet<>();
+    for (PublishedTable table : tables) {
+      for (SpellingCheck check : table.spellingChecks()) {
+        if (seenChecks.add(check) && !passesSpellingCheck(session, table, check)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the columns of the prepared {@code table} that pass {@code columnFilter} have
+   * the spellings of the snapshot of {@code session}. If not, the next {@link #resolveSchema}
+   * builds the schema again. A check scans the tables of its foreign keys once for each state.
+   */
+  public boolean verifySpellings(Session session, PublishedTable table, IntPredicate columnFilter)
+      throws SQLException {
+    for (SpellingCheck check : table.spellingChecks()) {
+      if (check.listMappedColumns().stream()
+              .anyMatch(
+                  id -> id.tableIndex() == table.index() && columnFilter.test(id.columnIndex()))
+          && !passesSpellingCheck(session, table, check)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean passesSpellingCheck(Session session, PublishedTable table, SpellingCheck check)
+      throws SQLException {
+    long stateId = session.findStableStateId(table);
+    if (stateId != 0 && stateIdsBySpellingCheck.getOrDefault(check, 0L) == stateId) {
+      return true;
+    }
+    if (!check.matchesSnapshot(session)) {
+      hasFailedKeyCheck = true;
+      return false;
+    }
+    stateIdsBySpellingCheck.put(check, stateId);
     return true;
   }
 
@@ -434,7 +493,8 @@ public final class Catalog {
     if (last != null && last.schema() == candidate && last.stateId() == stateId) {
       return true;
     }
-    if (!CodeRows.matchSchema(session, candidate)) {
+    if (!CodeRows.matchSchema(session, candidate)
+        || !verifySpellings(session, candidate.codeTables())) {
       return false;
     }
     if (stateId != 0 && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {

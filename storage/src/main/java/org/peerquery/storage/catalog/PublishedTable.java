@@ -1,10 +1,14 @@
 package org.peerquery.storage.catalog;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Row;
 
 /**
@@ -16,6 +20,7 @@ import org.peerquery.model.Row;
  *     each parent from which a column is read, by its {@code fromSql}
  * @param keyMonitors one for each way in which a column of the primary key can stop being unique
  * @param textKey the columns of the database's primary key, if a {@link NormalFormMonitor} applies
+ * @param spellingChecks those whose map applies to one of its columns
  */
 public record PublishedTable(
     int index,
@@ -25,7 +30,8 @@ public record PublishedTable(
     List<String> signature,
     Map<String, Long> digestsBySourceSql,
     List<KeyMonitor> keyMonitors,
-    List<Integer> textKey) {
+    List<Integer> textKey,
+    List<SpellingCheck> spellingChecks) {
   /**
    * Of two rows whose different keys read alike in {@code column}, at least one has another value
    * in {@code expected}. So a reader needs the {@link Schema.KeyCheck} only for such a row.
@@ -38,7 +44,43 @@ public record PublishedTable(
       String fromSql,
       List<PublishedColumn> columns,
       List<String> signature) {
-    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L), List.of(), List.of());
+    this(
+        index,
+        isVolatile,
+        fromSql,
+        columns,
+        signature,
+        Map.of(fromSql, 0L),
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * Returns this table with the map of {@code check}, whose queries read {@code sourceTables}. So
+   * they are locked and compared with it, and it is volatile if one of them is.
+   */
+  PublishedTable withSpellingCheck(SpellingCheck check, List<PublishedTable> sourceTables) {
+    List<PublishedColumn> mappedColumns = new ArrayList<>(columns);
+    for (ColumnId id : check.listMappedColumns()) {
+      if (id.tableIndex() == index) {
+        mappedColumns.set(
+            id.columnIndex(),
+            columns.get(id.columnIndex()).withSpellings(check.resolution().spellings()));
+      }
+    }
+    Map<String, Long> digests = new HashMap<>(digestsBySourceSql);
+    sourceTables.forEach(source -> digests.putAll(source.digestsBySourceSql));
+    return new PublishedTable(
+        index,
+        isVolatile || sourceTables.stream().anyMatch(PublishedTable::isVolatile),
+        fromSql,
+        List.copyOf(mappedColumns),
+        signature,
+        Map.copyOf(digests),
+        keyMonitors,
+        textKey,
+        Stream.concat(spellingChecks.stream(), Stream.of(check)).toList());
   }
 
   /**

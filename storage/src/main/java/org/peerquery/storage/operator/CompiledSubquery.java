@@ -46,7 +46,7 @@ public final class CompiledSubquery {
     return layout;
   }
 
-  boolean readsTable(int tableIndex) {
+  public boolean readsTable(int tableIndex) {
     return columnsByTable[tableIndex] != null;
   }
 

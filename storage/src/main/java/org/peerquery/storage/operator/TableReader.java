@@ -78,7 +78,7 @@ public final class TableReader {
     return session.isEmbedded();
   }
 
-  BitSet getReadColumns(int tableIndex) {
+  public BitSet getReadColumns(int tableIndex) {
     return columnsByTable.apply(tableIndex);
   }
 

@@ -2,6 +2,7 @@ package org.peerquery.storage.scheduler;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -376,8 +377,13 @@ public final class Worker implements AutoCloseable {
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;
     try {
+      verifySpellings(subquery, reader);
       SubqueryResult result = execution.evaluateSubquery();
       monitor.verifyKeys();
+      if (session.isValidatedByRereading()) {
+        // A table without transactions can have changed since the first check.
+        verifySpellings(subquery, reader);
+      }
       SubqueryProto.Lookups lookups = task.reportsLookups() ? execution.reportLookups() : null;
       keepsColumns = lookups != null;
       return new Completion(task.id(), result, 0, lookups);
@@ -487,6 +493,22 @@ public final class Worker implements AutoCloseable {
   private void verifyKey(PublishedTable table) throws SQLException {
     if (!catalog.verifyKeys(getSchema(), session, List.of(table))) {
       throw new Session.RewrittenException();
+    }
+  }
+
+  /** After a failure, the next snapshot has a schema with the current spellings. */
+  private void verifySpellings(CompiledSubquery subquery, TableReader reader) throws SQLException {
+    List<PublishedTable> tables = getSchema().tables();
+    for (int index = 0; index < tables.size(); index++) {
+      PublishedTable table = tables.get(index);
+      if (!table.spellingChecks().isEmpty() && subquery.readsTable(index)) {
+        BitSet columns = reader.getReadColumns(index);
+        boolean readsRecord = columns.get(table.columns().size());
+        if (!catalog.verifySpellings(
+            session, table, column -> readsRecord || columns.get(column))) {
+          throw new Session.RewrittenException();
+        }
+      }
     }
   }
 

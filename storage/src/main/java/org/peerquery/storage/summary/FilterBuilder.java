@@ -151,6 +151,7 @@ final class FilterBuilder {
     BloomFilter.Entries entries = new BloomFilter.Entries();
     PublishedTable table = schema.tables().get((int) (key >>> Integer.SIZE));
     return DistinctValues.visitValues(session, table, (int) key, budget, entries::addValue)
+            && catalog.verifySpellings(session, table, index -> index == (int) key)
             && session.validateSnapshot()
             && session.getStateId() == version.stateId()
         ? entries.createFilter()
