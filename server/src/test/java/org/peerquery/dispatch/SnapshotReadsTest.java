@@ -31,12 +31,16 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
@@ -82,6 +86,20 @@ class SnapshotReadsTest {
     assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
     assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
     assertThat(findName(pinSnapshot(2), "Herder").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+  }
+
+  @Test
+  void earlierSummaryDoesNotCoverAMemberWithAPeriodColumn() throws SQLException {
+    NameSnapshot snapshot = new NameSnapshot(1, "1793", /* periodRevision= */ 0);
+    network.addSnapshot(OWNER_INDEX, OWNER, 1, snapshot);
+    waitForScreening(pinSnapshot(1), snapshot);
+    network.getPeer(OWNER_INDEX).close();
+    Column period = new Column("written", ValueType.PERIOD, false, false, true, null);
+    Layout layout = new Layout(List.of(new Table("letter", List.of(period))));
+
+    assertThat(findName(pinSnapshot(1), "1790")).isEqualTo(createResult(1));
+    assertThat(findName(pinSnapshot(1).pinLayouts(Map.of(OWNER, layout)), "1790").failure())
+        .isEqualTo(UnreachedReason.UNREACHABLE);
   }
 
   @Test
@@ -394,8 +412,12 @@ class SnapshotReadsTest {
     private volatile boolean reportsLookups;
 
     NameSnapshot(long snapshotId, String name) throws SQLException {
+      this(snapshotId, name, Messages.PERIOD_REVISION);
+    }
+
+    NameSnapshot(long snapshotId, String name, int periodRevision) throws SQLException {
       this.name = name;
-      SummaryBuilder builder = new SummaryBuilder(snapshotId, 1, Messages.PERIOD_REVISION, null);
+      SummaryBuilder builder = new SummaryBuilder(snapshotId, 1, periodRevision, null);
       builder.addFilter(0, 0, new ArrayDeque<>(List.of(name))::poll);
       summary = builder.buildSummary();
     }
