@@ -97,10 +97,6 @@ public final class Publisher implements AutoCloseable {
   private final SnapshotRetention retention;
   private final RefreshSchedule schedule;
   private final boolean publishesSnapshots;
-
-  /** Whether this process started without the record of accepted tables and views. */
-  private final boolean hasLostAcceptedLayout;
-
   private final Thread thread =
       Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
 
@@ -178,14 +174,15 @@ public final class Publisher implements AutoCloseable {
     this.mirrors = mirrors;
     this.live = live;
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
-    hasLostAcceptedLayout = catalog.getAcceptedLayout().tables().isEmpty();
     isSwitchingMode = publishesSnapshots;
     log =
         new PublishLog(
             logFile,
             Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())),
             WithdrawnTables.encodeViews(catalog.getConfig()));
-    if (!hasLostAcceptedLayout) {
+    if (catalog.getAcceptedLayout().tables().isEmpty()) {
+      recordLostAcceptedLayout();
+    } else {
       log.markUsed();
     }
     retention = new SnapshotRetention(store, SnapshotRetention.IDLE_MILLIS, RETENTION.toMillis());
@@ -203,6 +200,15 @@ public final class Publisher implements AutoCloseable {
                   .readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS))
                   .thenApply(this::isStillLive));
       live.openDatabase();
+    }
+  }
+
+  /** The start writes that record anew, so after a crash only the log would show the loss. */
+  private void recordLostAcceptedLayout() {
+    try {
+      log.forgetConfigsWithoutViews();
+    } catch (IOException e) {
+      LOGGER.warn("Updating the record of publishes failed: {}", e.toString());
     }
   }
 
@@ -626,19 +632,15 @@ public final class Publisher implements AutoCloseable {
     return saved != null || snapshot == null ? saved : snapshot.getLayout();
   }
 
-  /** The log can be lost, and a voter of an earlier release drops the hashes of a manifest. */
+  /** Returns null if nothing shows them: the log can be lost, and an old manifest has no hashes. */
   private SnapshotProto.PublishLog.@Nullable Views findExportedViews(Manifest manifest) {
     SnapshotProto.PublishLog.Views logged = log.findViews(manifest);
     Layout layout = findLayout(manifest);
     SnapshotProto.PublishLog.Views views =
         logged != null || layout == null ? logged : WithdrawnTables.decodeViews(manifest, layout);
     // Release 0.2.0 recorded only a hash of peer.yaml, so after an edit each view counts as edited.
-    return views == null && log.hasConfigChanged(manifest)
-        ? WithdrawnTables.encodeDeletedViews(
-            catalog.getAcceptedLayout(),
-            catalog.getConfig(),
-            layout,
-            hasLostAcceptedLayout ? catalog.findLayout() : null)
+    return views == null && log.knowsConfig(manifest)
+        ? WithdrawnTables.encodeDeletedViews(catalog.getAcceptedLayout(), catalog.getConfig())
         : views;
   }
 

@@ -41,16 +41,10 @@ final class WithdrawnTables {
 
   /**
    * Returns the views that {@code accepted} records and {@code config} lacks. Under {@code tables:
-   * all}, nothing else distinguishes their names from those of stored tables. After a loss of that
-   * record, each table of {@code exported} that {@code current} lacks counts too.
-   *
-   * @param current the layout of the database, or null if that cannot be read or no record was lost
+   * all}, nothing else distinguishes their names from those of stored tables.
    */
   static SnapshotProto.PublishLog.Views encodeDeletedViews(
-      AcceptedLayout accepted,
-      PeerConfig config,
-      @Nullable Layout exported,
-      @Nullable Layout current) {
+      AcceptedLayout accepted, PeerConfig config) {
     Map<String, Integer> currentViews = mapSqlHashes(encodeViews(config));
     var views = SnapshotProto.PublishLog.Views.newBuilder();
     accepted
@@ -64,14 +58,6 @@ final class WithdrawnTables {
                         .setSqlHash(computeSqlHash(entry.viewSql())));
               }
             });
-    if (exported != null && current != null) {
-      for (Table table : exported.tables()) {
-        if (!currentViews.containsKey(table.name())
-            && current.tables().stream().map(Table::name).noneMatch(table.name()::equals)) {
-          views.addEntries(SnapshotProto.PublishLog.View.newBuilder().setName(table.name()));
-        }
-      }
-    }
     return views.build();
   }
 
@@ -107,12 +93,16 @@ final class WithdrawnTables {
    * Returns {@code layout} without the tables that {@code config} omits or defines differently,
    * since a view's new SQL may hide rows. A table that takes a key from one of them is removed too.
    *
-   * @param exportedViews the views of the export, or null if they are unknown
+   * @param exportedViews the views of the export, or null if they are unknown. Any table may then
+   *     be a view that was deleted, so none is kept.
    */
   static Layout removeWithdrawn(
       Layout layout, PeerConfig config, SnapshotProto.PublishLog.@Nullable Views exportedViews) {
+    if (exportedViews == null) {
+      return selectTables(layout, List.of());
+    }
     Map<String, Integer> views = mapSqlHashes(encodeViews(config));
-    Map<String, Integer> earlierViews = exportedViews == null ? views : mapSqlHashes(exportedViews);
+    Map<String, Integer> earlierViews = mapSqlHashes(exportedViews);
     List<String> names = layout.tables().stream().map(Table::name).toList();
     // The catalog withholds a table whose name a view has in any letter case.
     List<String> changedNames =
