@@ -801,6 +801,9 @@ components:
         ready: {type: boolean}
         phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, snapshot_missing, unreachable, not_member]}
         roles: {type: array, items: {type: string, enum: [voter, relay, coordinator]}}
+        release: {type: string, description: "The version of the program, with its commit if that is known."}
+        release_number: {type: integer, description: Grows by one with each release.}
+        minimum_release_number: {type: integer, description: "The lowest release number of a voter, or 0."}
         member_count: {type: integer}
         highest_version: {type: integer}
         voter_state: {type: string, enum: [none, recovering, follower, leader]}

@@ -96,7 +96,7 @@ final class StatusCommand extends ClientCommand {
     try {
       return client.withTimeout(PROBE_TIMEOUT).getJson("/v1/reachability");
     } catch (PeerQueryException e) {
-      // A peer of an earlier release lacks it.
+      // The other lines are still of use.
       return MissingNode.getInstance();
     }
   }
@@ -128,7 +128,7 @@ final class StatusCommand extends ClientCommand {
     try {
       publish = client.getJson("/v1/publish");
     } catch (PeerQueryException e) {
-      // A query token may not read this, and a peer of an earlier release lacks it.
+      // A query token may not read this.
       return;
     }
     if (publish.hasNonNull("progress")) {

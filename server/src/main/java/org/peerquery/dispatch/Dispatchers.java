@@ -38,6 +38,7 @@ public final class Dispatchers {
     SummaryStore summaries =
         new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
     groups.startWatching(summaries);
-    return new ScreeningDispatcher(transport.getEventLoop(), router, summaries, counters);
+    return new ScreeningDispatcher(
+        transport.getEventLoop(), router, summaries, counters, addressBook::isOutdated);
   }
 }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -11,12 +12,14 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.MirrorSet;
 import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * Sends subqueries only to the peers whose summary does not exclude them, and with only the listed
  * values that each may have. The other subqueries are never assembled.
  *
+ * @param isOutdatedMember selects the members below the minimum release
  * @param manifests says which peers are read by {@link SnapshotReads}; the others are read by
  *     {@link LiveReads}
  * @param layouts those that the subqueries are for, by peer
@@ -28,12 +31,17 @@ record ScreeningDispatcher(
     SummaryChecker checker,
     ReplicaSelector replicas,
     DispatchCounters counters,
+    Predicate<String> isOutdatedMember,
     Manifests manifests,
     Map<String, Layout> layouts)
     implements Dispatcher {
 
   ScreeningDispatcher(
-      EventLoop eventLoop, TargetRouter router, SummaryStore summaries, DispatchCounters counters) {
+      EventLoop eventLoop,
+      TargetRouter router,
+      SummaryStore summaries,
+      DispatchCounters counters,
+      Predicate<String> isOutdatedMember) {
     this(
         eventLoop,
         router,
@@ -41,6 +49,7 @@ record ScreeningDispatcher(
         new SummaryChecker(eventLoop, router),
         new ReplicaSelector(),
         counters,
+        isOutdatedMember,
         Manifests.EMPTY,
         Map.of());
   }
@@ -49,18 +58,39 @@ record ScreeningDispatcher(
   public Dispatcher pinManifests(Manifests pinned) {
     summaries.offerManifests(pinned);
     return new ScreeningDispatcher(
-        eventLoop, router, summaries, checker, replicas, counters, pinned, layouts);
+        eventLoop,
+        router,
+        summaries,
+        checker,
+        replicas,
+        counters,
+        isOutdatedMember,
+        pinned,
+        layouts);
   }
 
   @Override
   public Dispatcher pinLayouts(Map<String, Layout> pinned) {
     return new ScreeningDispatcher(
-        eventLoop, router, summaries, checker, replicas, counters, manifests, pinned);
+        eventLoop,
+        router,
+        summaries,
+        checker,
+        replicas,
+        counters,
+        isOutdatedMember,
+        manifests,
+        pinned);
   }
 
   @Override
   public Map<String, Long> getCounters() {
     return counters.getTotals();
+  }
+
+  @Override
+  public boolean isOutdated(String peer) {
+    return isOutdatedMember.test(peer);
   }
 
   @Override
@@ -92,13 +122,13 @@ record ScreeningDispatcher(
     counters.planned.add(subqueries.size());
     dispatch.assembleWidePlan(subqueries);
     LiveReads liveReads = new LiveReads(dispatch, subqueries, checker, eventLoop);
-    SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas, layouts);
+    SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas);
     for (int index = 0; index < subqueries.size() && !deadline.isExpired(); index++) {
       Manifest manifest = manifests.findSnapshotManifest(subqueries.get(index).peer());
       if (manifest == null) {
         liveReads.screenSubquery(index);
       } else {
-        snapshotReads.screenSubquery(index, subqueries.get(index), manifest);
+        snapshotReads.screenSubquery(index, subqueries.get(index), omitOutdatedMirrors(manifest));
       }
     }
     return collector.collectResults(
@@ -108,5 +138,17 @@ record ScreeningDispatcher(
           snapshotReads.startCalls();
           liveReads.startCalls();
         });
+  }
+
+  private Manifest omitOutdatedMirrors(Manifest manifest) {
+    MirrorSet mirrors = manifest.mirrors();
+    for (String holder : manifest.mirrors().holders()) {
+      if (isOutdated(holder)) {
+        mirrors = mirrors.setHolder(holder, false);
+      }
+    }
+    return mirrors.holders().size() == manifest.mirrors().holders().size()
+        ? manifest
+        : manifest.reviseMirrors(manifest.revision(), mirrors);
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
-import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
@@ -61,12 +60,10 @@ final class SnapshotReads {
 
   private final Dispatch dispatch;
   private final ReplicaSelector replicas;
-  private final Map<String, Layout> layouts;
   private final ResultCollector collector;
   private final List<Read> reads = new ArrayList<>();
 
-  SnapshotReads(Dispatch dispatch, ReplicaSelector replicas, Map<String, Layout> layouts) {
-    this.layouts = layouts;
+  SnapshotReads(Dispatch dispatch, ReplicaSelector replicas) {
     this.dispatch = dispatch;
     this.replicas = replicas;
     this.collector = dispatch.collector();
@@ -136,16 +133,12 @@ final class SnapshotReads {
     for (Read read : sent) {
       String replica = replicas.selectReplica(read.manifest, read.askedReplicas, sentNanos);
       read.askedReplicas.add(replica);
-      Target target =
+      targets.add(
           read.target.redirectToSnapshot(
               replica,
               read.manifest.snapshotId(),
               read.manifest.revision(),
-              read.hasUnaskedReplica());
-      targets.add(
-          !replica.equals(read.target.peer()) && needsCurrentRelease(read.target)
-              ? target.requireCurrentRelease()
-              : target);
+              read.hasUnaskedReplica()));
     }
     dispatch.sendTargets(
         targets,
@@ -155,13 +148,6 @@ final class SnapshotReads {
             replicas.recordLatency(System.nanoTime() - sentNanos);
           }
         });
-  }
-
-  private boolean needsCurrentRelease(Target target) {
-    Layout layout = layouts.get(target.peer());
-    return layout != null
-        && OldMirrorScreen.needsCurrentRelease(
-            Objects.requireNonNull(target.subquery()), dispatch.selection(), layout);
   }
 
   /** Returns whether {@code replica} has supplied the result. */

@@ -25,12 +25,8 @@ record Target(
     String snapshotOwner,
     long manifestRevision,
     boolean hasOtherReplica) {
-  /**
-   * After a {@code snapshotOwner}, it makes a mirror of release 0.2.0 report that it has no such
-   * snapshot. A relay of that release drops unknown fields, and an unknown revision would close the
-   * stream of other queries.
-   */
-  private static final String CURRENT_RELEASE_SUFFIX = "/1";
+  /** A coordinator without a release number may append this to {@code snapshotOwner}. */
+  private static final String IGNORED_SUFFIX = "/1";
 
   static Target ofCheck(String peer) {
     return new Target(peer, null, null, 0, "", 0, false);
@@ -40,21 +36,9 @@ record Target(
   String getOwner() {
     return snapshotOwner.isEmpty()
         ? peer
-        : snapshotOwner.endsWith(CURRENT_RELEASE_SUFFIX)
-            ? snapshotOwner.substring(0, snapshotOwner.length() - CURRENT_RELEASE_SUFFIX.length())
+        : snapshotOwner.endsWith(IGNORED_SUFFIX)
+            ? snapshotOwner.substring(0, snapshotOwner.length() - IGNORED_SUFFIX.length())
             : snapshotOwner;
-  }
-
-  /** Returns this target for a snapshot in a form that release 0.2.0 fails. */
-  Target requireCurrentRelease() {
-    return new Target(
-        peer,
-        subquery,
-        selection,
-        summaryId,
-        snapshotOwner + CURRENT_RELEASE_SUFFIX,
-        manifestRevision,
-        hasOtherReplica);
   }
 
   /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.peerquery.dispatch.CircuitBreaker;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Release;
 import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.NetworkStatus;
 import org.peerquery.registry.Registry;
@@ -101,6 +102,10 @@ final class StatusRoutes {
           json.writeStringField("phase", current.getWireName());
           writeStrings(
               json, "roles", member == null ? List.of() : Role.listWireNames(member.roles()));
+          json.writeStringField("release", Release.VERSION);
+          json.writeNumberField("release_number", Release.NUMBER);
+          json.writeNumberField(
+              "minimum_release_number", registry.getAddressBook().getMinimumRelease());
           json.writeNumberField("member_count", registry.getAddressBook().listMembers().size());
           json.writeNumberField("highest_version", status.highestVersion());
           json.writeStringField("voter_state", formatName(status.voterState()));

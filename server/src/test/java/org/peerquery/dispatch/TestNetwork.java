@@ -140,7 +140,8 @@ public final class TestNetwork implements AutoCloseable {
         transport.getEventLoop(),
         router,
         new SummaryStore(transport, router, summaryBudget, counters),
-        counters);
+        counters,
+        _ -> false);
   }
 
   public Dispatcher getDispatcher() {

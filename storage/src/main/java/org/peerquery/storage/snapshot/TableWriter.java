@@ -103,13 +103,8 @@ final class TableWriter {
       updatedWords.beginUpdate();
     }
     for (boolean hasMoreChunks = true; hasMoreChunks; ) {
-      // A mirror of release 0.2.0 sends all rows without their ordinals. That takes one pass.
-      try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0);
-          RowPacker packer =
-              base == null && !diff.keepsEqualRows()
-                  ? new RowPacker(diff.getLayout().tables().get(tableIndex), temporaryDirectory)
-                  : null) {
-        hasMoreChunks = insertRows(diff, packer, deleted, maxHashCount, updatedWords, workListener);
+      try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0)) {
+        hasMoreChunks = insertRows(diff, deleted, maxHashCount, updatedWords, workListener);
         if (deleted.getSize() > 0) {
           deleteRows(deleted, updatedWords, workListener);
         }
@@ -137,7 +132,6 @@ final class TableWriter {
    */
   private boolean insertRows(
       DiffFile diff,
-      @Nullable RowPacker packer,
       RowHashSet deleted,
       long maxHashCount,
       @Nullable WordIndex updatedWords,
@@ -151,7 +145,7 @@ final class TableWriter {
       for (ByteString packedRow : chunk.getInsertedRowsList()) {
         Row row = PackedValues.unpackRow(packedRow);
         connection.executeUpdate(insertSql, encodeRow(++rowId, row));
-        RowHash hash = RowHash.hashRow(packer == null ? packedRow : packer.packRow(row));
+        RowHash hash = RowHash.hashRow(packedRow);
         hashes.putHash(rowId, hash);
         digest.addRow(hash);
         if (updatedWords != null) {

@@ -458,21 +458,6 @@ class SnapshotStoreTest {
   }
 
   @Test
-  void equalRowsWithoutOrdinalsHashToTheirSnapshotId() throws Exception {
-    Snapshot snapshot =
-        exportSnapshot(
-            SqliteFixture.createCatalog(
-                directory,
-                "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('a'), ('a')",
-                "tables: all"),
-            null);
-
-    assertThat(
-            applyRowsOfRelease020(snapshot.getId(), snapshot.getLayout(), "a", "a").getRowCount())
-        .isEqualTo(2);
-  }
-
-  @Test
   void recordsWithoutAKeyAreRefusedUntilAnExportCountsThem() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(
