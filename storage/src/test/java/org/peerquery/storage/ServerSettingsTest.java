@@ -26,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Selection;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
@@ -394,6 +395,7 @@ class ServerSettingsTest extends ServerEngineFixture {
             tables: [as_editor, as_invoker, letter, owner_view]
             views:
               own_view: SELECT x FROM public.letter
+              with_alias: SELECT x FROM owner_view AS letter
             """);
     catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
     var layout = catalog.getLayout();
@@ -410,8 +412,8 @@ class ServerSettingsTest extends ServerEngineFixture {
             """);
         assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
         assertThat(catalog.getLayout().tables())
-            .singleElement()
-            .matches(table -> table.name().equals("owner_view"));
+            .extracting(Table::name)
+            .containsExactly("owner_view", "with_alias");
         assertThat(catalog.getSchema().omissions().problems())
             .hasSize(4)
             .allMatch(problem -> problem.contains("row-level security hides all rows of `letter`"));

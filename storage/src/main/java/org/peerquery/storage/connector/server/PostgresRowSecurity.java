@@ -2,6 +2,8 @@ package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
 import java.util.List;
 import org.peerquery.storage.connector.Jdbc;
 
@@ -41,24 +43,45 @@ final class PostgresRowSecurity {
   /** See {@link Dialect#checkRowSecurity}. */
   static void checkPolicies(Connection connection, Dialect dialect, String fromSql)
       throws SQLException {
-    if (!fromSql.startsWith("(")) {
-      checkRelation(connection, "", Dialect.unquoteIdentifier(fromSql));
-      return;
+    List<String[]> denied = new ArrayList<>();
+    if (fromSql.startsWith("(")) {
+      for (ViewSource source : ViewSource.readSources(connection, dialect, fromSql)) {
+        denied.addAll(listDeniedTables(connection, source.schema(), source.table()));
+      }
+    } else {
+      denied.addAll(listDeniedTables(connection, "", Dialect.unquoteIdentifier(fromSql)));
     }
-    for (ViewSource source : ViewSource.readSources(connection, dialect, fromSql)) {
-      checkRelation(connection, source.schema(), source.table());
+    if (!denied.isEmpty() && isUnderRowSecurity(connection, fromSql)) {
+      throw new SQLException(
+          "row-level security hides all rows of `%s`, which has no policy for SELECT by the role `%s`"
+              .formatted(denied.getFirst()[0], denied.getFirst()[1]),
+          INSUFFICIENT_PRIVILEGE_STATE);
     }
   }
 
   /** An empty {@code schema} stands for the search path. */
-  private static void checkRelation(Connection connection, String schema, String name)
+  private static List<String[]> listDeniedTables(Connection connection, String schema, String name)
       throws SQLException {
-    List<String[]> denied = Jdbc.queryRows(connection, DENIED_TABLE_SQL, name, schema, schema);
-    if (!denied.isEmpty()) {
-      throw new SQLException(
-          "row-level security hides all rows of `%s`, which has no policy for SELECT by the role `%s`; create one"
-              .formatted(denied.getFirst()[0], denied.getFirst()[1]),
-          INSUFFICIENT_PRIVILEGE_STATE);
+    return Jdbc.queryRows(connection, DENIED_TABLE_SQL, name, schema, schema);
+  }
+
+  /**
+   * Tells an alias from the table of that name, which a stored view may have locked as its owner.
+   */
+  private static boolean isUnderRowSecurity(Connection connection, String fromSql)
+      throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    boolean isRefused = false;
+    try {
+      Jdbc.executeSql(
+          connection, "SET LOCAL row_security = off; SELECT FROM " + fromSql + " LIMIT 0");
+    } catch (SQLException e) {
+      isRefused = INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState());
+      if (!isRefused) {
+        throw e;
+      }
     }
+    connection.rollback(savepoint);
+    return isRefused;
   }
 }
