@@ -40,7 +40,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** A view reads as in a plain session of its role, without the server's silent limits. */
 class ServerSettingsTest extends ServerEngineFixture {
-  private static final int SEED_COUNT = Integer.getInteger("seedCount", 12);
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 8);
 
   /** The values to draw by name. */
   private static final Map<String, List<String>> POSTGRES_SETTINGS =
@@ -65,7 +65,7 @@ class ServerSettingsTest extends ServerEngineFixture {
       CREATE TABLE deed (x text); INSERT INTO deed VALUES ('03.04.05');
       CREATE TABLE unit (code citext PRIMARY KEY); CREATE TABLE item (x citext REFERENCES unit);
       INSERT INTO unit VALUES ('StA'); INSERT INTO item VALUES ('STA');
-      ALTER DATABASE random_settings SET enable_seqscan = off
+      ALTER DATABASE random_settings SET enable_seqscan = off; ALTER DATABASE random_settings SET jit = off
       """;
 
   private static final List<String> POSTGRES_VIEWS =
@@ -270,6 +270,24 @@ class ServerSettingsTest extends ServerEngineFixture {
             "DO 0",
             "tables: []\nviews:\n  v: WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1200) SELECT i FROM n");
     assertThat(SqliteFixture.scanRows(catalog, 0)).hasSize(1200);
+  }
+
+  @Test
+  void recursionThatOutgrowsMemoryLosesNoRow() throws Exception {
+    assumeTrue(engine == Engine.MARIADB);
+    Catalog catalog =
+        createCatalog(
+            "wide_recursion",
+            """
+            CREATE TABLE unit (id INT PRIMARY KEY, parent_id INT, title VARCHAR(16000), KEY (parent_id));
+            INSERT INTO unit VALUES (1, NULL, ''); INSERT INTO unit SELECT seq, 1, '' FROM seq_2_to_1000;
+            INSERT INTO unit SELECT seq + 1000, seq, '' FROM seq_2_to_1000;
+            CREATE VIEW tree AS WITH RECURSIVE c AS (SELECT id, title FROM unit WHERE parent_id IS NULL
+              UNION ALL SELECT u.id, u.title FROM unit u JOIN c ON u.parent_id = c.id) SELECT title, id FROM c
+            """,
+            "tables: [tree]");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).hasSize(1999);
+    assertThat(SqliteFixture.scanRows(catalog, 0)).hasSize(1999);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerquery.storage.connector.Jdbc;
@@ -83,13 +84,27 @@ final class MariaDbSettings {
    */
   private static final Set<Integer> LIMIT_WARNINGS = Set.of(1139, 1256, 1260, 1301, 1931, 4040);
 
+  private static final int TABLE_FULL_ERROR = 1114;
+
+  /**
+   * Keeps temporary tables in memory, and fails if one moves to disk. The limit on disk allows one
+   * page of up to 255 rows, and a table that exceeds this memory has at least 512.
+   */
+  private static final String IN_MEMORY_PREFIX =
+      "SET STATEMENT tmp_memory_table_size = 33554432, max_heap_table_size = 33554432, tmp_disk_table_size = 1024 FOR ";
+
+  /** The URL and the SQL of each view that has failed under {@link #IN_MEMORY_PREFIX}. */
+  private static final Set<List<String>> DISK_VIEWS = ConcurrentHashMap.newKeySet();
+
+  private final String url;
   private final Map<String, String> loginValues = new TreeMap<>();
   private final String globalsSql;
   private final List<String> loginGlobals;
   private SourceKind currentKind = SourceKind.TABLE;
 
   /** Configures the new {@code connection}. */
-  MariaDbSettings(Connection connection) throws SQLException {
+  MariaDbSettings(Connection connection, String url) throws SQLException {
+    this.url = url;
     String namesSql =
         Stream.of(
                 PINNED_VALUES.keySet(),
@@ -161,6 +176,27 @@ final class MariaDbSettings {
     }
     Jdbc.executeSql(connection, sql.toString());
     currentKind = kind;
+  }
+
+  /** Grouping on disk is many times slower, so a view is tried in memory until that fails. */
+  String formatRead(String fromSql, String sql) {
+    return usesDiskTables() && !DISK_VIEWS.contains(List.of(url, fromSql))
+        ? IN_MEMORY_PREFIX + sql
+        : sql;
+  }
+
+  /** See {@link Dialect#recordFailedRead}. */
+  boolean recordFailedRead(String fromSql, SQLException failure) {
+    boolean isOverflow = usesDiskTables() && failure.getErrorCode() == TABLE_FULL_ERROR;
+    if (isOverflow) {
+      DISK_VIEWS.add(List.of(url, fromSql));
+    }
+    return isOverflow;
+  }
+
+  private boolean usesDiskTables() {
+    return currentKind == SourceKind.RECURSIVE_VIEW
+        && loginValues.containsKey("tmp_memory_table_size");
   }
 
   private String formatMinimum(String name, long minimum) {

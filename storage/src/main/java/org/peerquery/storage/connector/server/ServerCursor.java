@@ -21,6 +21,7 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredValues;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
 
 /** A streamed result of text values. */
@@ -37,6 +38,7 @@ final class ServerCursor implements Cursor {
   private final List<StoredColumn> resultColumns;
   private final ReadSet.@Nullable Read read;
   private final Dialect dialect;
+  private final String fromSql;
   private final int[] resultIndexes;
   private final @Nullable Object[] values;
   private @Nullable FileChannel spoolFile;
@@ -55,6 +57,7 @@ final class ServerCursor implements Cursor {
     this.statement = statement;
     this.read = read;
     this.dialect = dialect;
+    this.fromSql = table.fromSql();
     statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, dialect.getMaxFetchSize()));
     this.results = statement.executeQuery();
     this.resultColumns = columns.stream().mapToObj(table::getStoredColumn).toList();
@@ -137,7 +140,11 @@ final class ServerCursor implements Cursor {
       if (streaming) {
         // A warning about the rows that were read comes after the last row.
         streaming = false;
-        results.close();
+        try {
+          results.close();
+        } catch (SQLException e) {
+          throw translateFailure(e);
+        }
         dialect.checkWarnings(statement.getConnection());
       }
       if (spoolFile != null) {
@@ -149,7 +156,12 @@ final class ServerCursor implements Cursor {
   }
 
   private boolean fetchRow() throws SQLException {
-    boolean hasRow = results.next();
+    boolean hasRow;
+    try {
+      hasRow = results.next();
+    } catch (SQLException e) {
+      throw translateFailure(e);
+    }
     if (!hasRow) {
       streaming = false;
       dialect.checkWarnings(statement.getConnection());
@@ -157,6 +169,13 @@ final class ServerCursor implements Cursor {
       read.addRowHash(results.getLong(Math.max(1, values.length) + 1));
     }
     return hasRow;
+  }
+
+  /** Rows may have been used, so the reader must start again. */
+  private SQLException translateFailure(SQLException failure) {
+    return dialect.recordFailedRead(fromSql, failure)
+        ? (SQLException) new Session.RewrittenException().initCause(failure)
+        : failure;
   }
 
   private @Nullable Object readText(int index) throws SQLException {

@@ -478,11 +478,29 @@ public final class ServerSession implements Session {
       select += ", " + rowHash;
       read = readSet.addRead(table, columns, rowHash, sql);
     }
-    // On failure the statement holds no result, and is only garbage.
-    lastCursor =
-        new ServerCursor(
-            prepareStatement(select + source, parameters), table, columns, dialect, read);
+    String query = select + source;
+    try {
+      lastCursor = createCursor(table, columns, query, parameters, read);
+    } catch (SQLException e) {
+      if (!dialect.recordFailedRead(table.fromSql(), e)) {
+        throw e;
+      }
+      lastCursor = createCursor(table, columns, query, parameters, read);
+    }
     return lastCursor;
+  }
+
+  /** On failure the statement holds no result, and is only garbage. */
+  private ServerCursor createCursor(
+      PublishedTable table,
+      BitSet columns,
+      String query,
+      List<@Nullable Object> parameters,
+      ReadSet.@Nullable Read read)
+      throws SQLException {
+    PreparedStatement statement =
+        prepareStatement(dialect.formatRead(table.fromSql(), query), parameters);
+    return new ServerCursor(statement, table, columns, dialect, read);
   }
 
   private void spoolLastCursor() throws SQLException {
