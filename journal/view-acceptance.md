@@ -47,6 +47,8 @@ the saved number and knew more than the member that had saved it. Losing the sou
 
 A subquery's fingerprint does not show a rebinding, so a member with views answers none until it has read its saved layout.
 
+An upgrade of real processes found that a publish without new rows reuses its snapshot, and committed that file's old revisions. A commit now takes them from the record.
+
 ## Upgrades
 
 Voters of 597893b4 drop the field, so the leader saves it only once the minimum release is 1. Recording the release numbers changes each member's

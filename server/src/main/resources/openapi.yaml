@@ -334,6 +334,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/layout/accept-view:
+    post:
+      summary: Publishes one withheld view again, without any new column. Answers as /v1/layout/accept does.
+      x-access: admin
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/publish:
     post:
       summary: Publishes all that this peer's database has committed. Returns the `data_version` and the `mirrors` that hold the snapshot, once that is saved. After 503 it may still take effect.

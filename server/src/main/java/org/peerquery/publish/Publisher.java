@@ -770,7 +770,8 @@ public final class Publisher implements AutoCloseable {
               registry.commitManifest(
                   base == null ? 0 : base.version(),
                   draft,
-                  layout,
+                  // A reused snapshot has the revisions of its first export.
+                  new Layout(layout.tables(), catalog.getAcceptedLayout().mapViewRevisions()),
                   Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS)));
     } catch (PeerQueryException e) {
       hasUndecidedCommit |= e.getCode().getHttpStatus() >= HttpURLConnection.HTTP_INTERNAL_ERROR;

@@ -30,6 +30,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.ViewRevision;
 import org.peerquery.registry.ManifestRegistry;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.catalog.Catalog;
@@ -195,6 +196,41 @@ final class PublisherTest {
         delaysCommits.set(false);
 
         waitUntil("the member has its snapshot", () -> !publisher.isSnapshotMissing());
+      }
+    }
+  }
+
+  @Test
+  void unchangedSnapshotIsCommittedWithTheCurrentViewRevisions() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT)",
+            "tables: []\nviews: {w: SELECT v FROM t}\npublish: snapshot\nrefresh: manual");
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    AtomicBoolean delaysCommits = new AtomicBoolean();
+    List<Object[]> delayedCommits = new CopyOnWriteArrayList<>();
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(catalog)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      try (Publisher publisher =
+          new Publisher(
+              "weimar",
+              createDelayingRegistry(node, delaysCommits, delayedCommits),
+              catalog,
+              node.store(),
+              node.service(),
+              live,
+              directory.resolve("publish.state"))) {
+        publisher.startPublishing(() -> {});
+        publisher.requestPublish().get();
+        SqliteFixture.executeSql(directory, "ALTER TABLE t ADD note TEXT");
+        delaysCommits.set(true);
+        assertThatThrownBy(() -> publisher.requestPublish().get()).hasMessageContaining("delayed");
+
+        assertThat(((Layout) delayedCommits.getFirst()[2]).viewRevisions().values())
+            .extracting(ViewRevision::number)
+            .containsExactly(2L);
       }
     }
   }
