@@ -1,6 +1,7 @@
 package org.peerquery.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.SqliteFixture;
 
@@ -52,13 +56,22 @@ final class RollingUpgradeTest {
       SqliteFixture.executeSql(liveMember, "ALTER TABLE " + table + " ADD private_note TEXT");
 
       for (String name : names) {
-        cluster.stopPeer(name);
+        // Only other members keep this revocation of the previous release.
+        String revokedToken = revokeTokenAndRestore(cluster, name);
         if (!List.of("bonn", "prague").contains(name)) {
           assertThat(requestRows(cluster))
               .as("the rows while %s is down", name)
               .isEqualTo(expectedRows);
         }
         cluster.startPeer(name);
+        PeerClient reader =
+            cluster.getClient(name).withPeer(cluster.getPeer(name).url(), revokedToken);
+        waitUntil(
+            name + " refuses the revoked token",
+            () ->
+                assertThrows(PeerQueryException.class, () -> reader.getJson("/v1/members"))
+                        .getCode()
+                    == ErrorCode.UNAUTHENTICATED);
         assertThat(requestRows(cluster))
             .as("the rows after the upgrade of %s", name)
             .isEqualTo(expectedRows);
@@ -90,6 +103,19 @@ final class RollingUpgradeTest {
           .contains("accepted_note")
           .doesNotContain("private_note");
     }
+  }
+
+  /** Stops {@code name}, and leaves its files as they were before the revocation. */
+  private static String revokeTokenAndRestore(TestCluster cluster, String name) throws Exception {
+    PeerClient client = cluster.getClient(name);
+    String token = client.postJson("/v1/tokens", Map.of("name", "former")).path("token").asText();
+    Path tokenFile = Path.of(cluster.getPeer(name).stateDir(), "personal-tokens.tsv");
+    byte[] backup = Files.readAllBytes(tokenFile);
+    assertThat(client.requestJson("DELETE", "/v1/tokens/former", "").path("warnings")).isEmpty();
+    cluster.stopPeer(name);
+    Files.write(tokenFile, backup);
+    Files.delete(tokenFile.resolveSibling("revoked-tokens"));
+    return token;
   }
 
   /** Each run has a new parameter, so that no cache answers it. */
