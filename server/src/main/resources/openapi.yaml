@@ -425,7 +425,7 @@ paths:
   /v1/tokens/{name}:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
-      summary: Revokes a personal token.
+      summary: Revokes a personal token at once, and answers 503 until the registry has saved that. It can be repeated.
       x-access: admin
       responses:
         "200": {$ref: "#/components/responses/Object"}
