@@ -35,6 +35,7 @@ public record Finding(Kind kind, String mapping, String message, List<String> su
     AMBIGUOUS_KEY,
     RECORD_KEYS,
     SHARED_RECORD,
+    SPLIT_RECORD,
     UNBOUNDED_CYCLE,
     BROKEN_MAPPING;
 

@@ -16,14 +16,15 @@ import org.peerquery.model.MappingGraph;
 /** Words the conflicts of a {@link SampleCheck} as findings. */
 final class SampleFindings {
   private static final Set<String> ACCEPTABLE_KINDS =
-      Set.of("merged_records", "mismatched_key", "undeclared_key", "blocked_relay");
+      Set.of("merged_records", "mismatched_key", "undeclared_key", "blocked_relay", "split_record");
   private static final int MAX_NAMED_PEER_COUNT = 8;
 
   private SampleFindings() {}
 
   static boolean refusesChange(Conflict conflict) {
     return conflict.kind() != Conflict.Kind.RESPELLED_TEXT
-        && conflict.kind() != Conflict.Kind.UNDECLARED_KEY;
+        && conflict.kind() != Conflict.Kind.UNDECLARED_KEY
+        && conflict.kind() != Conflict.Kind.SPLIT_RECORD;
   }
 
   static Finding createFinding(String mapping, Conflict conflict) {
@@ -34,6 +35,7 @@ final class SampleFindings {
           case MISMATCHED_KEY -> Finding.Kind.MISMATCHED_KEY;
           case AMBIGUOUS_KEY -> Finding.Kind.AMBIGUOUS_KEY;
           case UNDECLARED_KEY -> Finding.Kind.UNDECLARED_KEY;
+          case SPLIT_RECORD -> Finding.Kind.SPLIT_RECORD;
         };
     return new Finding(
         kind,
@@ -60,7 +62,7 @@ final class SampleFindings {
                         + kind
                         + (areEffective
                             ? ", which turns that check off"
-                            : ", which has no effect; only merged_records, mismatched_key, undeclared_key and blocked_relay can be accepted")))
+                            : ", which has no effect; only merged_records, mismatched_key, undeclared_key, blocked_relay and split_record can be accepted")))
         .toList();
   }
 

@@ -85,6 +85,22 @@ final class SampleCheckTest {
   }
 
   @Test
+  void warnsOfALetterWithARowForEachSenderAndNotOfARepeatedTitle() {
+    for (long id = 1; id <= 300; id++) {
+      graph.storeRow("c", 0, id, "Title " + id, "Goethe", "Zelter", "letter", "Day " + id / 3);
+    }
+    String sql = formatCopy("c", "d", PARTIES, PARTIES);
+    graph.storeRow("c", 0, 301L, "Title 299", "Schiller", "Zelter", "letter", "Day 99");
+    assertThat(graph.saveMapping(sql))
+        .singleElement()
+        .asString()
+        .contains("split_record", "title = 'Title 299'", "records: {letter: title}");
+    assertThat(graph.saveMapping("-- accept: split_record\n" + sql)).isEmpty();
+    graph.storeRow("c", 0, 302L, "Title 7", "Goethe", "Zelter", "letter", "Day 50");
+    assertThat(graph.saveMapping(sql)).isEmpty();
+  }
+
+  @Test
   void warnsOfRespelledText() {
     graph.saveMapping(formatCopy("a", "b", "mark", "'Case ' || PARSE_TEXT('Box {}', mark, 1)"));
     assertThat(graph.saveMapping(formatCopy("b", "a", "mark", "mark")))

@@ -16,7 +16,8 @@ public record Conflict(Kind kind, List<String> suspects, String description) {
     MERGED_RECORDS,
     MISMATCHED_KEY,
     AMBIGUOUS_KEY,
-    UNDECLARED_KEY
+    UNDECLARED_KEY,
+    SPLIT_RECORD
   }
 
   public Conflict {

@@ -71,16 +71,20 @@ public final class SampleCheck {
     origins.addAll(roundTrips.listOrigins());
     origins.addAll(merges.listOrigins());
     samples.loadSamples(origins);
+    PeerSample source = Objects.requireNonNull(samples.findSample(mapping.source()));
     List<Conflict> conflicts =
         new ArrayList<>(
             KeyEvidence.findConflicts(
                 graph.getGraph(),
                 mapping,
                 previous == null ? null : previous.getGraph().mappings().get(mapping.name()),
-                Objects.requireNonNull(samples.findSample(mapping.source()))));
+                source));
     Stream.ofNullable(merges.findConflict()).forEach(conflicts::add);
     Stream.ofNullable(roundTrips.findConflict(previous != null)).forEach(conflicts::add);
     hasUndecidedConflict |= roundTrips.hasUndecidedConflict();
+    conflicts.addAll(
+        SplitRecordCheck.findConflicts(
+            mapping, graph.getGraph().getLayout(mapping.source()), source.getReader()));
     return conflicts;
   }
 

@@ -59,6 +59,12 @@ final class SampleReader {
     return awaitRows(requestHead(tableIndex));
   }
 
+  /** Returns the first {@code rowLimit} rows, which it reads only if the head is not all rows. */
+  List<Row> extendHead(int tableIndex, int rowLimit) {
+    List<Row> head = readHead(tableIndex);
+    return head.size() < HEAD_ROW_COUNT ? head : awaitRows(requestRows(tableIndex, null, rowLimit));
+  }
+
   List<Row> readDistinctRows(int tableIndex, List<Integer> columns, int rowLimit) {
     return awaitRows(reader.readRows(new RowSource.Request(tableIndex, columns, null, rowLimit)));
   }
