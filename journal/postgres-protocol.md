@@ -15,6 +15,7 @@ to `pg_catalog`, with casts, arrays, regular expressions and subqueries that the
 
 SQLite implements `->`, `LIKE`, `GLOB` and `REGEXP` as functions that a connection may replace, so `::`, `LIKE`, `ILIKE` and `~` need
 no parser. `MATCH` was the first choice for `ILIKE` and failed: SQLite's own function was called, also after registering one of its arity.
+A typed translator has since replaced this: see [catalog-types.md](catalog-types.md).
 
 The hardest SQL asks for indexes, constraints and policies, of which a peer shows none. The first version returned no rows if such a
 query failed to compile. SQLAlchemy has the same constructs in subqueries of queries that do have rows. Now any `SELECT`, at any depth,

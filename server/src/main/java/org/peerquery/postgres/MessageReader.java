@@ -101,6 +101,15 @@ final class MessageReader extends ByteToMessageDecoder {
     }
   }
 
+  /**
+   * The superclass would read on despite {@code autoRead}, since {@link #decode} outputs nothing.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LoggerFactory.getLogger(MessageReader.class).debug("Closing a PostgreSQL connection", cause);

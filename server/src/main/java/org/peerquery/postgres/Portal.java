@@ -97,7 +97,7 @@ final class Portal implements AutoCloseable {
     reservedBytes = 0;
   }
 
-  /** The type of an expression on the system catalogs is text until it has had a value. */
+  /** The type of an expression on the system catalogs can depend on a parameter's value. */
   private boolean acceptsFields(List<Field> described, List<Field> actual) {
     return statement.hasStaticTypes()
         ? described.equals(actual)

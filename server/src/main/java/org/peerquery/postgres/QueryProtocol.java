@@ -92,7 +92,8 @@ final class QueryProtocol {
         case 'E' -> getBound(message.readString()).portal().writeRows(writer, message.readInt());
         case 'C' -> closeObject(message);
         case 'H' -> writer.flushMessages();
-        case 'S' -> {}
+        // CopyData, CopyDone and CopyFail can follow a refused COPY.
+        case 'S', 'd', 'c', 'f' -> {}
         default ->
             throw SqlState.PROTOCOL_VIOLATION.createError(
                 "the message type " + (int) type + " is not supported");
@@ -133,6 +134,8 @@ final class QueryProtocol {
   }
 
   private void runSimpleQuery(FrontendMessage message) {
+    closeStatements("");
+    closePortal("");
     long byteCount = EXPANSION_FACTOR * message.getByteCount();
     memory.reserveBytes(byteCount);
     try {
@@ -192,6 +195,10 @@ final class QueryProtocol {
 
   private void bindPortal(FrontendMessage message) {
     String name = message.readString();
+    if (!name.isEmpty() && portals.containsKey(name)) {
+      throw SqlState.DUPLICATE_CURSOR.createError(
+          "the portal '" + name + "' exists; close it first");
+    }
     closePortal(name);
     Prepared prepared = getPrepared(message.readString());
     Formats parameterFormats = Formats.readFormats(message);

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +48,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -246,6 +246,8 @@ class PostgresServerTest {
         List.of(
             "relname ILIKE 'LET%' AND relname NOT LIKE 'LET%' AND relname NOT LIKE 'lette\\_'",
             "relname OPERATOR(pg_catalog.~) '^(let.*)$' COLLATE pg_catalog.default AND relname ~* 'T'",
+            "relname NOT LIKE 'lette/_' ESCAPE '/' AND relname LIKE 'letttter' ESCAPE 't'",
+            "relname || '_' LIKE 'letter/_' ESCAPE '/' AND relname NOT LIKE '\\l%' ESCAPE ''",
             "oid = 'public.\"letter\"'::regclass AND relnatts = CAST('1' AS integer)",
             "relkind = ANY (ARRAY['v', 'r']) AND relkind <> ALL ('{v,\"i\"}'::text[])",
             "NOT EXISTS (SELECT 1 FROM pg_trigger) AND (SELECT count(*) FROM pg_index) = 0",
@@ -333,6 +335,48 @@ class PostgresServerTest {
   }
 
   @Test
+  void fullQueueStopsTheReadsUntilItIsEmpty() throws InterruptedException {
+    AtomicInteger readCount = new AtomicInteger();
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void read(ChannelHandlerContext context) {
+                readCount.incrementAndGet();
+              }
+            });
+    MessageReader reader =
+        new MessageReader(channel, null, new ConnectionMemory(new ClientQuota(1 << 20, 0)));
+    channel.pipeline().addLast(reader);
+    readCount.set(0);
+    channel.writeInbound(Unpooled.copiedBuffer("\0\0\0\4" + "S\0\0\0\4".repeat(99), UTF_8));
+    for (int index = 0; index < 100; index++) {
+      reader.takeMessage();
+    }
+    assertThat(readCount).hasValue(0);
+    FutureTask<FrontendMessage> next = new FutureTask<>(reader::takeMessage);
+    Thread thread = Thread.ofPlatform().start(next);
+    waitUntil("the reads resume", () -> channel.config().isAutoRead());
+    thread.interrupt();
+  }
+
+  @Test
+  void extendedProtocolKeepsNamedObjectsAndDropsUnnamedOnes() throws IOException {
+    try (Socket socket = openRawSession()) {
+      String bind = "portal\0\0\0\0\0\0\0";
+      sendMessage(socket, "P", "\0SELECT 1\0\0");
+      sendMessage(socket, "B", bind);
+      sendMessage(socket, "B", bind);
+      socket.getOutputStream().write("S\0\0\0\4c\0\0\0\4".getBytes(UTF_8));
+      sendMessage(socket, "Q", "SELECT 'after CopyDone'");
+      sendMessage(socket, "B", bind);
+      sendMessage(socket, "X", "");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("42P03", "after CopyDone", "no prepared statement ''");
+    }
+  }
+
+  @Test
   void connectionsOfOneTokenLeaveMemoryForOthers() {
     ClientQuota quota = new ClientQuota(8 << 20, 0);
     List<ConnectionMemory> memories = new ArrayList<>();
@@ -364,7 +408,7 @@ class PostgresServerTest {
     String ordered = derived;
     for (int depth = 0; depth < 20; depth++) {
       derived = "SELECT a + a AS a FROM (" + derived + ") t";
-      aliased = "SELECT (" + aliased + ") a FROM pg_class WHERE a > 0";
+      aliased = "SELECT (" + aliased + ") a FROM pg_class ORDER BY a";
       ordered = "SELECT (" + ordered + ") FROM pg_class ORDER BY 1";
     }
     for (String sql : List.of(ordered, aliased)) {
@@ -591,7 +635,7 @@ class PostgresServerTest {
           (1 < 2)::int; 1
           NULL = 1;
           7 / 2; 3
-          7 / -2.0 + 1; -2.5
+          2.50; 2.50
           12 / 2 / 3 * 5; 10
           7 % abs(-4); 3
           8 / '2'::int; 4
@@ -606,7 +650,14 @@ class PostgresServerTest {
           (3) * -5 / 2; -7
           10 - 5 / 2; 8
           2 + 3 * 5 % 4 / 2; 3
-          5.5 % 2; 1.5
+          1 + 2 OPERATOR(*) 3; 9
+          5 OPERATOR(-) 2 + 1; 2
+          5 OPERATOR(-) 2 OPERATOR(*) 3; 9
+          'letter'::regclass; letter
+          current_schemas(true); {pg_catalog,public}
+          typlen FROM (SELECT true AS typlen FROM pg_roles) t; t
+          count(*) FROM pg_type JOIN (VALUES (25), (26)) v(oid) USING (oid); 1
+          n FROM pg_roles, (VALUES (NULL), (2), (1)) v(n) ORDER BY (1) LIMIT 1 OFFSET 1; 2
           '7' / 2; 3
           3 * CASE WHEN (1 < 2) THEN 2 * 5 / 2 END / 2; 7
           CASE (4) / 2 WHEN (6) / 3 THEN (9) / 3 END / 2; 1
@@ -656,7 +707,7 @@ class PostgresServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1 % 0", "1 / (2 - 2)", "1.5 / -0.0", "1 / '0'::int"})
+  @ValueSource(strings = {"1 % 0", "1 / (2 - 2)", "1 / '0'::int"})
   void divisionByZeroIsAnError(String expression) {
     assertError(() -> readCell("SELECT " + expression), "22012", "division by zero");
   }
@@ -678,14 +729,20 @@ class PostgresServerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1 + 2 OPERATOR(*) 3", "5 OPERATOR(-) 2 + 1", "5 OPERATOR(-) 2 OPERATOR(*) 3"})
-  void qualifiedOperatorThatWouldBeReorderedIsRefused(String expression) {
-    assertThatThrownBy(() -> readCell("SELECT " + expression))
-        .hasMessageContaining("needs parentheses");
+      strings = {
+        "7 / -2.0 + 1",
+        "5.5 % 2",
+        "0.1 + 0.2 = 0.3",
+        "true + 1",
+        "1 = true",
+        "9223372036854775807 + 1",
+        "(SELECT oid FROM pg_type)"
+      })
+  void expressionThatSqliteWouldEvaluateDifferentlyIsRefused(String expression) {
+    assertError(() -> readCell("SELECT " + expression), "0A000", "PostgreSQL's catalogs");
   }
 
   @Test
-  @ExpectedToFail("SQLite converts a text literal only if it is compared with a column")
   void computedIntegerEqualsItsQuotedSpelling() throws SQLException {
     assertThat(readCell("SELECT typlen + 1 = '5' FROM pg_type WHERE oid = 23")).isEqualTo("t");
   }

@@ -53,7 +53,6 @@ final class CatalogDatabase {
         switch (functions.callFunction(name, arguments)) {
           case null -> result();
           case Boolean flag -> result(flag ? 1 : 0);
-          case Double real -> result(real.doubleValue());
           case Number number -> result(number.longValue());
           case Object value -> result(value.toString());
         }
@@ -88,30 +87,34 @@ final class CatalogDatabase {
     }
   }
 
-  /** Returns for each column name of the catalogs whether all columns of that name are boolean. */
-  static Map<String, Boolean> readBooleanFlags(SQLiteConnection database) throws SQLException {
-    Map<String, Boolean> isBooleanByColumn = new HashMap<>();
+  /** Returns the columns of each catalog, by the name that a query uses for it. */
+  static Map<String, List<Operand>> readColumns(SQLiteConnection database) throws SQLException {
+    Map<String, List<Operand>> columnsByTable = new HashMap<>();
     try (Statement statement = database.createStatement();
         ResultSet results =
             statement.executeQuery(
                 """
-                SELECT c.name, min(lower(c.type) = 'bool') FROM pragma_table_list t, pragma_table_info(t.name, t.schema) c
-                WHERE (substr(t.name, 1, 3) = 'pg_' AND t.name <> 'pg_boolean')
-                  OR (t.schema = 'information_schema' AND t.name <> 'sqlite_schema')
-                GROUP BY c.name
+                SELECT iif(t.schema = 'main', '', t.schema || '.') || t.name, c.name,
+                  iif(c.type IN ('', 'BLOB'), 'text', lower(c.type))
+                FROM pragma_table_list t, pragma_table_xinfo(t.name, t.schema) c
+                WHERE substr(t.name, 1, 3) = 'pg_' OR (t.schema = 'information_schema' AND t.name <> 'sqlite_schema')
+                ORDER BY c.cid
                 """)) {
       while (results.next()) {
-        isBooleanByColumn.put(results.getString(1), results.getBoolean(2));
+        String name = results.getString(2);
+        columnsByTable
+            .computeIfAbsent(results.getString(1), _ -> new ArrayList<>())
+            .add(new Operand("`" + name + "`", CatalogType.parseName(results.getString(3)), name));
       }
     }
-    return isBooleanByColumn;
+    return columnsByTable;
   }
 
   private static void insertLayout(SQLiteConnection database, Layout layout) throws SQLException {
     List<List<Object>> tables = new ArrayList<>();
     List<List<Object>> columns = new ArrayList<>();
     for (Table table : layout.tables()) {
-      int oid = CatalogFunctions.FIRST_TABLE_OID + tables.size();
+      int oid = Casts.FIRST_TABLE_OID + tables.size();
       tables.add(List.of(oid, table.name(), table.columns().size()));
       int number = 0;
       for (Column column : table.columns()) {

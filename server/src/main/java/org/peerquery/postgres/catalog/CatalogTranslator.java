@@ -1,139 +1,107 @@
 package org.peerquery.postgres.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
 
 /**
- * Translates a query on the system catalogs to SQLite's SQL. It writes every token anew and admits
- * only listed functions, so a client reaches no other feature of SQLite.
- *
- * <p>The operators that SQLite lacks become those that it lets {@link CatalogFunctions} define.
+ * Translates a query on the system catalogs to SQLite's SQL, and derives the type of each
+ * expression. It refuses every construct and operand type that it does not list, and writes all
+ * names anew, so a client reaches no other feature of SQLite (journal/catalog-types.md).
  */
 final class CatalogTranslator {
-  private static final int MAX_DEPTH = 32;
-  private static final Pattern SUBQUERY_START = Pattern.compile("(?i) *(select|values)[ (]");
-  private static final String ARRAY_ROWS_PREFIX = " FROM json_each(array_to_json(";
-  private static final Map<String, String> REPLACEMENTS =
-      Map.ofEntries(
-          Map.entry("~", "REGEXP"),
-          Map.entry("!~", "NOT REGEXP"),
-          Map.entry("~*", "REGEXP '(?iu)' ||"),
-          Map.entry("!~*", "NOT REGEXP '(?iu)' ||"),
-          Map.entry("~~", "LIKE"),
-          Map.entry("!~~", "NOT LIKE"),
-          Map.entry("ilike", "GLOB"),
-          // A subquery keeps its column's declared type, which a literal does not have.
-          Map.entry("true", "(SELECT value FROM pg_boolean WHERE value)"),
-          Map.entry("false", "(SELECT value FROM pg_boolean WHERE NOT value)"),
-          Map.entry("current_catalog", "current_database()"),
-          Map.entry("current_schema", "current_schema()"),
-          Map.entry("current_user", "current_user()"),
-          Map.entry("session_user", "session_user()"));
-  private static final Map<String, String> DIVISION_FUNCTIONS =
-      Map.of("/", CatalogFunctions.QUOTIENT_FUNCTION, "%", CatalogFunctions.REMAINDER_FUNCTION);
-  private static final Set<String> SYMBOLS = splitWords(", . * / % + - = < > <= >= <> != ||");
-  static final Set<String> KEYWORDS_BEFORE_PARENTHESIS =
+  private static final Set<String> SET_OPERATORS = splitWords("union except intersect");
+
+  /** The keywords that are no alias unless {@code AS} precedes them. */
+  private static final Set<String> RESERVED_WORDS =
       splitWords(
           """
-          select distinct from join on using where by having union all as and or not in exists like
-          case when then else over filter values between""");
-  private static final Set<String> BUILT_IN_FUNCTIONS =
-      splitWords(
-          """
-          abs coalesce count length max min nullif rank dense_rank row_number
-          string_agg substr substring sum""");
+          from where group having order limit offset union except intersect on using join inner
+          left right full cross natural window for fetch into with""");
 
-  private final TokenList tokens;
-  private final TextConversions conversions;
-  private final BooleanLiterals booleanLiterals;
-  private final Set<String> functionNames;
-  private int depth;
+  /** A {@code SELECT} in SQLite's SQL. The {@code sql} of each column is its name there. */
+  record Query(String sql, List<Operand> columns) {}
 
-  private CatalogTranslator(TokenList tokens, BooleanColumns booleans, Set<String> functionNames) {
-    this.conversions = new TextConversions(tokens, booleans);
-    this.booleanLiterals = new BooleanLiterals(tokens, booleans);
-    this.tokens = tokens;
-    this.functionNames = functionNames;
-  }
+  /** An entry of a select list, with its size for {@link TokenCursor#addExpansion}. */
+  private record Output(Operand value, int tokenCount) {}
 
-  static String translateQuery(
-      TokenList tokens, BooleanColumns booleans, Set<String> functionNames) {
-    return new CatalogTranslator(tokens, booleans, functionNames)
-        .translateRange(0, tokens.tokens().size());
-  }
+  /** A query before its {@code ORDER BY}, which can use {@code outputs} and {@code scope}. */
+  private record Body(String sql, List<Output> outputs, Scope scope) {}
 
-  /**
-   * Removes each {@code pg_catalog.}, which is on every search path, and the {@code OPERATOR()}
-   * around {@code ||}, comparisons and arithmetic operators. Throws if that would change the order
-   * of evaluation.
-   */
-  static TokenList removeQualifiers(TokenList tokens) {
-    TokenList unqualified =
-        removeTokens(tokens, index -> isQualifier(tokens, index) || isQualifier(tokens, index - 1));
-    return removeTokens(
-        unqualified,
-        index ->
-            IntStream.of(index, index - 1, index - 3)
-                .anyMatch(start -> isRedundantWrapper(unqualified, start)));
-  }
+  final TokenCursor cursor;
+  final Map<String, List<Operand>> columnsByTable;
+  final CatalogFunctions functions;
+  final List<@Nullable Object> parameters;
+  private int tableCount;
 
-  /** Any {@code OPERATOR()} has the precedence of {@code ||}, below that of plain arithmetic. */
-  private static boolean isRedundantWrapper(TokenList tokens, int index) {
-    String symbol = tokens.getKeyword(index + 2);
-    if (!tokens.hasKeywords(index, "operator", "(", symbol, ")")) {
-      return false;
-    }
-    if (!OperandWriter.ARITHMETIC_OPERATORS.contains(symbol)) {
-      return symbol.equals("||") || BooleanLiterals.COMPARISONS.contains(symbol);
-    }
-    String nextKeyword = tokens.getKeyword(tokens.skipOperand(index + 4));
-    boolean isAdditive = symbol.equals("+") || symbol.equals("-");
-    if ((!symbol.equals("+") && OperandWriter.ARITHMETIC_OPERATORS.contains(nextKeyword))
-        || (!isAdditive && followsSum(tokens, index))) {
-      throw SystemCatalog.createUnsupported(
-          "OPERATOR(" + symbol + ") beside another arithmetic operator needs parentheses");
-    }
-    return true;
-  }
-
-  /**
-   * Returns whether the list item or parenthesis has a {@code +} or {@code -} before {@code
-   * endIndex}.
-   */
-  private static boolean followsSum(TokenList tokens, int endIndex) {
-    for (int index = endIndex - 1, depth = 0; index >= 0 && depth >= 0; index--) {
-      String keyword = tokens.getKeyword(index);
-      depth += keyword.equals(")") ? 1 : keyword.equals("(") ? -1 : 0;
-      if (depth == 0 && keyword.equals(",")) {
-        break;
-      }
-      if ((keyword.equals("+") || keyword.equals("-"))
-          && depth == (tokens.hasKeywords(index - 2, "operator", "(") ? 1 : 0)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static TokenList removeTokens(TokenList tokens, IntPredicate isRemoved) {
-    return new TokenList(
-        tokens.sql(),
-        IntStream.range(0, tokens.tokens().size())
-            .filter(isRemoved.negate())
-            .mapToObj(tokens::getToken)
-            .toList());
+  CatalogTranslator(
+      TokenList tokens,
+      List<@Nullable Object> parameters,
+      Map<String, List<Operand>> columnsByTable,
+      CatalogFunctions functions) {
+    this.cursor = new TokenCursor(removeQualifiers(tokens));
+    this.parameters = parameters;
+    this.columnsByTable = columnsByTable;
+    this.functions = functions;
   }
 
   static Set<String> splitWords(String text) {
     return Set.of(text.split("\\s+"));
+  }
+
+  /** Returns the statement, with each column in the form that the client receives. */
+  Query translateStatement() {
+    Query query = readQuery(Scope.EMPTY);
+    if (cursor.getToken().kind() != Token.Kind.END) {
+      throw cursor.createSyntaxError();
+    }
+    List<Operand> columns =
+        query.columns().stream()
+            .map(
+                column ->
+                    column.type().getResultType() == CatalogType.TEXT.getResultType()
+                        ? column.castTo(CatalogType.TEXT)
+                        : column)
+            .toList();
+    return new Query("SELECT " + Operand.joinSql(columns) + " FROM (" + query.sql() + ")", columns);
+  }
+
+  /** Returns whether a query in parentheses is next. */
+  boolean hasSubquery() {
+    return cursor.hasKeywords("(", "select") || cursor.hasKeywords("(", "values");
+  }
+
+  /** Reads a query in parentheses. */
+  Query readSubquery(Scope outer) {
+    Query query = cursor.readParenthesized(() -> readQuery(outer));
+    return new Query(query.sql(), query.columns().stream().map(Operand::resolveLiteral).toList());
+  }
+
+  String createTableName() {
+    return "t" + ++tableCount;
+  }
+
+  @Nullable String readAlias() {
+    boolean hasAlias =
+        cursor.skipKeywords("as")
+            || (cursor.getToken().isName() && !RESERVED_WORDS.contains(cursor.getKeyword()));
+    return hasAlias ? cursor.readName() : null;
+  }
+
+  /** Removes each {@code pg_catalog.}, which is on every search path. */
+  private static TokenList removeQualifiers(TokenList tokens) {
+    return new TokenList(
+        tokens.sql(),
+        IntStream.range(0, tokens.tokens().size())
+            .filter(index -> !isQualifier(tokens, index) && !isQualifier(tokens, index - 1))
+            .mapToObj(tokens::getToken)
+            .toList());
   }
 
   private static boolean isQualifier(TokenList tokens, int index) {
@@ -141,204 +109,243 @@ final class CatalogTranslator {
         && tokens.hasKeywords(index + 1, ".");
   }
 
-  private String translateRange(int startIndex, int endIndex) {
-    if (EmptyCatalogs.isEmptySelect(tokens, startIndex, endIndex, 0)) {
-      return translateEmptySelect(startIndex);
-    }
-    if (++depth > MAX_DEPTH) {
-      throw SqlState.LIMIT_EXCEEDED.createError(
-          "parentheses are nested more than " + MAX_DEPTH + " deep");
-    }
-    String join = translateSubscripts(startIndex, endIndex);
-    String sql = join == null ? translateConstructs(startIndex, endIndex) : join;
-    depth--;
-    return sql;
+  private Query readQuery(Scope outer) {
+    return cursor.readNested(
+        () -> {
+          int endIndex = findKeyword(Set.of());
+          if (!EmptyCatalogs.isEmptySelect(cursor.tokens, cursor.index, endIndex, 0)) {
+            return readOrderAndLimit(readSetOperation(outer), outer);
+          }
+          List<Operand> nulls =
+              EmptyCatalogs.listColumnNames(cursor.tokens, cursor.index).stream()
+                  .map(name -> new Operand("NULL", CatalogType.NULL, name.value()))
+                  .toList();
+          cursor.index = endIndex;
+          return createQuery("SELECT " + formatSelectList(nulls) + " WHERE 0", nulls);
+        });
   }
 
-  private String translateConstructs(int startIndex, int endIndex) {
-    OperandWriter writer = new OperandWriter(tokens, conversions, startIndex);
-    for (int index = startIndex, nextIndex; index < endIndex; index = nextIndex) {
-      String function = DIVISION_FUNCTIONS.get(tokens.getKeyword(index));
-      if (function != null) {
-        nextIndex = tokens.skipOperand(index + 1);
-        writer.appendTermOperator(function, translateRange(index + 1, nextIndex), nextIndex);
-      } else {
-        StringBuilder sql = new StringBuilder();
-        nextIndex = translateConstruct(index, sql);
-        writer.appendConstruct(index, nextIndex, sql);
+  /** Returns the index of the next of {@code keywords} in this query, or of the query's end. */
+  private int findKeyword(Set<String> keywords) {
+    TokenList tokens = cursor.tokens;
+    int index = cursor.index;
+    while (index < tokens.tokens().size()
+        && !tokens.hasKeywords(index, ")")
+        && (!keywords.contains(tokens.getKeyword(index))
+            || Set.of(".", "as", "distinct").contains(tokens.getKeyword(index - 1)))) {
+      index = tokens.skipGroup(index);
+    }
+    return index;
+  }
+
+  private Body readSetOperation(Scope outer) {
+    Body first = readSetOperand(outer);
+    List<Query> branches = new ArrayList<>(List.of(createQuery(first)));
+    List<String> operators = new ArrayList<>();
+    while (SET_OPERATORS.contains(cursor.getKeyword())) {
+      operators.add(cursor.readToken().value() + (cursor.skipKeywords("all") ? " all" : ""));
+      branches.add(createQuery(readSetOperand(outer)));
+    }
+    if (operators.contains("intersect") && Set.copyOf(operators).size() > 1) {
+      throw SystemCatalog.createUnsupported("INTERSECT beside UNION or EXCEPT needs parentheses");
+    }
+    return operators.isEmpty() ? first : combineBranches(branches, operators, outer);
+  }
+
+  private Body readSetOperand(Scope outer) {
+    if (cursor.hasKeywords("(")) {
+      return combineBranches(List.of(readSubquery(outer)), List.of(), outer);
+    }
+    if (cursor.hasKeywords("with")) {
+      throw SystemCatalog.createUnsupported("'with' is not available");
+    }
+    if (!cursor.skipKeywords("values")) {
+      return readSelect(outer);
+    }
+    List<Query> rows = cursor.readList(() -> readRow(outer));
+    return combineBranches(rows, rows.stream().skip(1).map(_ -> "union all").toList(), outer);
+  }
+
+  private Query readRow(Scope outer) {
+    List<Operand> cells = new ExpressionTranslator(this, outer).readParenthesizedList();
+    return createQuery(
+        "SELECT " + formatSelectList(cells),
+        IntStream.range(0, cells.size())
+            .mapToObj(index -> cells.get(index).withName("column" + (index + 1)))
+            .toList());
+  }
+
+  /** Converts the columns of {@code branches} to their common types. */
+  private static Body combineBranches(List<Query> branches, List<String> operators, Scope outer) {
+    int columnCount = branches.getFirst().columns().size();
+    if (branches.stream().anyMatch(branch -> branch.columns().size() != columnCount)) {
+      throw SystemCatalog.createUnsupported("the queries differ in their number of columns");
+    }
+    List<List<Operand>> columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> branches.stream().map(each -> each.columns().get(index)).toList())
+            .map(Operand::convertToCommonType)
+            .toList();
+    StringBuilder sql = new StringBuilder();
+    for (int index = 0; index < branches.size(); index++) {
+      int branchIndex = index;
+      sql.append(index == 0 ? "" : " " + operators.get(index - 1) + " ")
+          .append("SELECT ")
+          .append(formatSelectList(columns.stream().map(each -> each.get(branchIndex)).toList()))
+          .append(" FROM (" + branches.get(index).sql() + ")");
+    }
+    return new Body(
+        sql.toString(),
+        columns.stream().map(column -> new Output(column.getFirst(), 1)).toList(),
+        new Scope(List.of(), outer));
+  }
+
+  private Body readSelect(Scope outer) {
+    cursor.requireKeywords("select");
+    String quantifier =
+        !cursor.skipKeywords("all") && cursor.skipKeywords("distinct") ? "DISTINCT " : "";
+    // The select list needs the columns of FROM, which follows it.
+    int listIndex = cursor.index;
+    int fromIndex = findKeyword(splitWords("from union except intersect"));
+    FromTranslator from = new FromTranslator(this, outer);
+    cursor.index = fromIndex;
+    boolean hasFrom = cursor.skipKeywords("from");
+    Scope scope = hasFrom ? from.readTables() : new Scope(List.of(), outer);
+    int fromEndIndex = cursor.index;
+    cursor.index = listIndex;
+    List<Output> outputs =
+        cursor.readList(() -> readOutputs(scope, from)).stream().flatMap(List::stream).toList();
+    if (hasFrom) {
+      cursor.requireKeywords("from");
+      cursor.index = fromEndIndex;
+    }
+    StringBuilder sql = new StringBuilder("SELECT " + quantifier);
+    sql.append(formatSelectList(outputs.stream().map(Output::value).toList()));
+    sql.append(from.formatClause());
+    ExpressionTranslator expressions = new ExpressionTranslator(this, scope);
+    if (cursor.skipKeywords("where")) {
+      sql.append(" WHERE ").append(expressions.readCondition().sql());
+    }
+    if (cursor.skipKeywords("group", "by")) {
+      List<String> keys = cursor.readList(() -> readKey(outputs, scope, scope.listColumns(null)));
+      sql.append(" GROUP BY ").append(String.join(", ", keys));
+    }
+    if (cursor.skipKeywords("having")) {
+      sql.append(" HAVING ").append(expressions.readCondition().sql());
+    }
+    return new Body(sql.toString(), outputs, scope);
+  }
+
+  private List<Output> readOutputs(Scope scope, FromTranslator from) {
+    int startCount = cursor.getExpandedTokenCount();
+    boolean isQualifiedWildcard = cursor.tokens.hasKeywords(cursor.index + 1, ".", "*");
+    if (isQualifiedWildcard || cursor.hasKeywords("*")) {
+      List<Operand> columns = scope.listColumns(isQualifiedWildcard ? cursor.readName() : null);
+      if (columns.isEmpty()) {
+        throw cursor.createSyntaxError();
       }
+      cursor.index += isQualifiedWildcard ? 2 : 1;
+      cursor.addExpansion(columns.size());
+      return columns.stream().map(column -> new Output(column, 1)).toList();
     }
-    return writer.formatSql();
-  }
-
-  /** Appends the construct at {@code index} to {@code sql}, and returns the index after it. */
-  private int translateConstruct(int index, StringBuilder sql) {
-    String keyword = tokens.getKeyword(index);
-    if (tokens.hasKeywords(index, "=", "any", "(") || tokens.hasKeywords(index, "<>", "all", "(")) {
-      sql.append(keyword.equals("=") ? "" : "NOT ");
-      String elementSql = booleanLiterals.isBooleanBefore(index) ? "value -> 'bool'" : "value";
-      return appendGroup(index + 2, "IN (SELECT " + elementSql + ARRAY_ROWS_PREFIX, ")))", sql);
-    }
-    if (tokens.hasKeywords(index, "array", "[")) {
-      return appendGroup(index + 1, "json_array(", ")", sql);
-    }
-    if (tokens.hasKeywords(index, "array", "(")) {
-      return appendGroup(
-          index + 1, "(WITH list(item) AS (", ") SELECT json_group_array(item) FROM list)", sql);
-    }
-    if (tokens.hasKeywords(index - 1, "from", "unnest", "(")
-        || tokens.hasKeywords(index - 1, "from", "generate_series", "(")) {
-      return appendTableFunction(index, sql);
-    }
-    if (tokens.hasKeywords(index - 1, "select", "exists", "(")) {
-      return appendGroup(
-          index + 1, "(SELECT value FROM pg_boolean WHERE value = EXISTS (", "))", sql);
-    }
-    if (tokens.getToken(index).isName() && tokens.hasKeywords(index + 1, "(")) {
-      return translateCall(index, sql);
-    }
-    return switch (keyword) {
-      case "(" -> appendGroup(index, "(", ")", sql);
-      case "[" -> appendGroup(index, "->> (", " - 1)", sql);
-      case "collate" -> index + 2;
-      case "::" -> appendCast(index + 1, sql);
-      default -> {
-        String tokenSql = translateToken(index);
-        sql.append(booleanLiterals.needsCast(index) ? "(" + tokenSql + " -> 'bool')" : tokenSql);
-        yield index + 1;
-      }
-    };
-  }
-
-  /** Appends {@code function(...) [WITH ORDINALITY] [AS] alias [(column [, ordinality])]}. */
-  private int appendTableFunction(int index, StringBuilder sql) {
-    int aliasIndex = tokens.skipGroup(index + 1);
-    boolean hasOrdinality = tokens.hasKeywords(aliasIndex, "with", "ordinality");
-    aliasIndex += hasOrdinality ? 2 : 0;
-    aliasIndex += tokens.hasKeywords(aliasIndex, "as") ? 1 : 0;
-    boolean hasColumnNames = tokens.hasKeywords(aliasIndex + 1, "(");
-    // Without column names, the alias names the first column too.
-    sql.append("(SELECT value AS ").append(quoteName(aliasIndex + (hasColumnNames ? 2 : 0)));
-    if (hasOrdinality) {
-      boolean hasName = hasColumnNames && tokens.hasKeywords(aliasIndex + 3, ",");
-      sql.append(", key + 1 AS ").append(hasName ? quoteName(aliasIndex + 4) : "ordinality");
-    }
-    String function = tokens.hasKeywords(index, "unnest") ? "" : "list_series";
-    appendGroup(
-        index + 1, ARRAY_ROWS_PREFIX + function + "(", ")))) " + quoteName(aliasIndex), sql);
-    return hasColumnNames ? tokens.skipGroup(aliasIndex + 1) : aliasIndex + 1;
+    Operand value =
+        cursor.skipKeywords("generate_subscripts")
+            ? from.readSubscripts(scope)
+            : new ExpressionTranslator(this, scope).readExpression();
+    String alias = readAlias();
+    return List.of(
+        new Output(
+            alias == null ? value : value.withName(alias),
+            cursor.getExpandedTokenCount() - startCount));
   }
 
   /**
-   * Translates {@code SELECT columns, generate_subscripts(column, 1) AS name FROM ...} to a join
-   * with the elements of that selected column. Returns null for any other range.
+   * Reads an entry of {@code GROUP BY} or {@code ORDER BY}: the number of an output, the name of
+   * one that none of {@code preferredColumns} has, or an expression.
    */
-  private @Nullable String translateSubscripts(int startIndex, int endIndex) {
-    for (int index = startIndex; index < endIndex; index = tokens.skipGroup(index)) {
-      if (tokens.hasKeywords(index, ",", "generate_subscripts", "(")
-          && tokens.hasKeywords(index + 4, ",")
-          && tokens.hasKeywords(index + 6, ")", "as")
-          && tokens.hasKeywords(index + 9, "from")) {
-        return "SELECT source.*, element.key + 1 AS %s FROM (%s %s) source, json_each(array_to_json(source.%s)) element"
-            .formatted(
-                quoteName(index + 8),
-                translateRange(startIndex, index),
-                translateRange(index + 9, endIndex),
-                quoteName(index + 3));
+  private String readKey(List<Output> outputs, Scope scope, List<Operand> preferredColumns) {
+    int parenthesisCount = 0;
+    while (cursor.tokens.hasKeywords(cursor.index + parenthesisCount, "(")) {
+      parenthesisCount++;
+    }
+    Token token = cursor.tokens.getToken(cursor.index + parenthesisCount);
+    int endIndex = cursor.index + 2 * parenthesisCount + 1;
+    String next = cursor.tokens.getKeyword(endIndex);
+    boolean isSingleToken =
+        cursor.tokens.skipGroup(cursor.index) == endIndex
+            && (Set.of("", ",", ")", "asc", "desc", "nulls").contains(next)
+                || RESERVED_WORDS.contains(next));
+    for (int index = 0; isSingleToken && index < outputs.size(); index++) {
+      Output output = outputs.get(index);
+      if (token.kind() == Token.Kind.NUMBER
+          ? token.value().equals(Integer.toString(index + 1))
+          : token.isName()
+              && token.value().equals(output.value().name())
+              && preferredColumns.stream().noneMatch(each -> each.name().equals(token.value()))) {
+        var _ = output.value().requireComparable();
+        cursor.index = endIndex;
+        cursor.addExpansion(output.tokenCount());
+        return Integer.toString(index + 1);
       }
     }
-    return null;
-  }
-
-  private String quoteName(int index) {
-    return tokens.getToken(index).quoteValue("`");
-  }
-
-  private int translateCall(int index, StringBuilder sql) {
-    String name = tokens.getToken(index).value();
-    int endIndex = tokens.skipGroup(index + 1);
-    if (name.equals("operator")) {
-      sql.append(translateToken(index + 2));
-    } else if (name.equals("pg_get_keywords")) {
-      sql.append(name);
-    } else if (name.equals("cast")) {
-      int asIndex = index + 2;
-      while (asIndex < endIndex && !tokens.hasKeywords(asIndex, "as")) {
-        asIndex = tokens.skipGroup(asIndex);
-      }
-      String operandSql = isolateSubquery(translateRange(index + 2, asIndex));
-      String function =
-          CatalogFunctions.TEXT_TYPE_NAMES.contains(tokens.getKeyword(asIndex + 1))
-              ? conversions.findFunction(index + 2, asIndex)
-              : null;
-      sql.append('(').append(function == null ? "" : function);
-      sql.append('(').append(operandSql).append(')');
-      appendCast(asIndex + 1, sql);
-      sql.append(')');
-    } else if (KEYWORDS_BEFORE_PARENTHESIS.contains(name)
-        || BUILT_IN_FUNCTIONS.contains(name)
-        || functionNames.contains(name)) {
-      appendGroup(index + 1, name + "(", ")", sql);
-    } else {
-      throw SystemCatalog.createUnsupported("no such function: " + name);
+    if (isSingleToken && token.kind() == Token.Kind.NUMBER) {
+      throw SystemCatalog.createUnsupported("no such column number: " + token.value());
     }
-    return endIndex;
+    Operand key = new ExpressionTranslator(this, scope).readExpression().requireComparable();
+    // SQLite would read a bare constant as a column number.
+    return "coalesce(" + key.sql() + ", NULL)";
   }
 
-  private int appendGroup(int index, String prefix, String suffix, StringBuilder sql) {
-    int endIndex = tokens.skipGroup(index);
-    if (!tokens.hasKeywords(endIndex - 1, tokens.hasKeywords(index, "(") ? ")" : "]")) {
-      throw SqlState.SYNTAX_ERROR.createError("a parenthesis or bracket is not closed");
-    }
-    sql.append(prefix)
-        .append(isolateSubquery(translateRange(index + 1, endIndex - 1)))
-        .append(suffix);
-    return endIndex;
+  /** Reads the direction of a sort key. PostgreSQL's NULL is the greatest value. */
+  String readDirection() {
+    boolean isDescending = !cursor.skipKeywords("asc") && cursor.skipKeywords("desc");
+    boolean hasNullsFirst =
+        cursor.skipKeywords("nulls", "first")
+            || (!cursor.skipKeywords("nulls", "last") && isDescending);
+    return (isDescending ? " DESC" : "") + (hasNullsFirst ? " NULLS FIRST" : " NULLS LAST");
   }
 
-  /**
-   * SQLite merges a subquery into its parent by copying a column's expression for each use, which
-   * takes exponential memory. It does not merge one that has {@code OFFSET}.
-   */
-  private static String isolateSubquery(String sql) {
-    return SUBQUERY_START.matcher(sql).lookingAt()
-        ? "SELECT * FROM (" + sql + ") LIMIT -1 OFFSET 0"
-        : sql;
+  private Query readOrderAndLimit(Body body, Scope outer) {
+    String order = "";
+    if (cursor.skipKeywords("order", "by")) {
+      List<String> keys =
+          cursor.readList(() -> readKey(body.outputs(), body.scope(), List.of()) + readDirection());
+      order = " ORDER BY " + String.join(", ", keys);
+    }
+    String offset = readRowCount("offset", "0", outer);
+    String limit = cursor.skipKeywords("limit", "all") ? "-1" : readRowCount("limit", "-1", outer);
+    offset = readRowCount("offset", offset, outer);
+    // SQLite merges a subquery without OFFSET into its parent by copying a column's expression for
+    // each use, which takes exponential memory.
+    return new Query(
+        body.sql() + order + " LIMIT " + limit + " OFFSET " + offset, createQuery(body).columns());
   }
 
-  private String translateEmptySelect(int startIndex) {
-    return EmptyCatalogs.listColumnNames(tokens, startIndex).stream()
-        .map(name -> "NULL AS " + name.quoteValue("`"))
-        .collect(Collectors.joining(", ", "SELECT ", " WHERE 0"));
+  private String readRowCount(String keyword, String defaultSql, Scope outer) {
+    if (!cursor.skipKeywords(keyword)) {
+      return defaultSql;
+    }
+    Operand count = new ExpressionTranslator(this, outer).readExpression();
+    return "coalesce(" + count.convertTo(CatalogType.BIGINT).sql() + ", " + defaultSql + ")";
   }
 
-  private int appendCast(int typeIndex, StringBuilder sql) {
-    if (tokens.hasKeywords(typeIndex + 1, "[", "]")) {
-      return typeIndex + 3;
-    }
-    sql.append("-> ").append(tokens.getToken(typeIndex).quoteValue("'"));
-    return tokens.hasKeywords(typeIndex + 1, "(") ? tokens.skipGroup(typeIndex + 1) : typeIndex + 1;
+  private static Query createQuery(Body body) {
+    return createQuery(body.sql(), body.outputs().stream().map(Output::value).toList());
   }
 
-  private String translateToken(int index) {
-    Token token = tokens.getToken(index);
-    boolean followsNameIntroducer =
-        tokens.hasKeywords(index - 1, "as") || tokens.hasKeywords(index - 1, ".");
-    // SQLite would read an unknown name in double quotes as text.
-    if (token.kind() == Token.Kind.QUOTED_NAME || (token.isName() && followsNameIntroducer)) {
-      return token.quoteValue("`");
-    }
-    String replacement = REPLACEMENTS.get(token.getKeyword());
-    if (replacement != null) {
-      return replacement;
-    }
-    if (token.kind() == Token.Kind.SYMBOL && !SYMBOLS.contains(token.value())) {
-      throw SystemCatalog.createUnsupported("no such operator: " + token.value());
-    }
-    return switch (token.kind()) {
-      case STRING -> token.quoteValue("'");
-      case PARAMETER -> "?" + token.value();
-      default -> token.value();
-    };
+  private static Query createQuery(String sql, List<Operand> values) {
+    return new Query(
+        sql,
+        IntStream.range(0, values.size())
+            .mapToObj(
+                index ->
+                    new Operand("c" + index, values.get(index).type(), values.get(index).name()))
+            .toList());
+  }
+
+  private static String formatSelectList(List<Operand> values) {
+    return IntStream.range(0, values.size())
+        .mapToObj(index -> values.get(index).sql() + " AS c" + index)
+        .collect(Collectors.joining(", "));
   }
 }

@@ -96,9 +96,7 @@ final class EmptyCatalogs {
       if (tokens.hasKeywords(index, ",") || tokens.hasKeywords(index, "from")) {
         Token last = tokens.getToken(index - 1);
         names.add(
-            last.isName()
-                ? last
-                : new Token(Token.Kind.QUOTED_NAME, SystemCatalog.UNNAMED_FIELD, 0, 0));
+            last.isName() ? last : new Token(Token.Kind.QUOTED_NAME, Operand.DEFAULT_NAME, 0, 0));
       }
     }
     return names;

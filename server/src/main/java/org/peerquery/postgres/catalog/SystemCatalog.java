@@ -1,18 +1,14 @@
 package org.peerquery.postgres.catalog;
 
+import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
@@ -21,7 +17,6 @@ import org.peerquery.postgres.protocol.Field;
 import org.peerquery.postgres.protocol.PostgresException;
 import org.peerquery.postgres.protocol.PostgresType;
 import org.peerquery.postgres.protocol.SqlState;
-import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
 import org.slf4j.LoggerFactory;
 import org.sqlite.ProgressHandler;
@@ -35,13 +30,11 @@ import org.sqlite.core.Codes;
  * Thread-safe: it runs one query at a time.
  */
 public final class SystemCatalog implements AutoCloseable {
-  static final String UNNAMED_FIELD = "?column?";
   private static final long TIMEOUT_MILLIS = 2000;
   private static final int MAX_TOKEN_COUNT = 4096;
   private static final int MAX_RESULT_BYTES = 16 << 20;
   private static final int CELL_OVERHEAD_BYTES = 48;
   private static final int INSTRUCTIONS_PER_CHECK = 100;
-  private static final Pattern CALL = Pattern.compile("(\\w+)\\(.*\\)");
 
   private final String peer;
 
@@ -54,7 +47,7 @@ public final class SystemCatalog implements AutoCloseable {
       Layout layout,
       CatalogFunctions functions,
       SQLiteConnection database,
-      Map<String, Boolean> isBooleanByColumn) {}
+      Map<String, List<Operand>> columnsByTable) {}
 
   public SystemCatalog(String peer) {
     this.peer = peer;
@@ -94,7 +87,6 @@ public final class SystemCatalog implements AutoCloseable {
     if (query.tokens().size() > MAX_TOKEN_COUNT) {
       throw createLimitExceeded(MAX_TOKEN_COUNT + " tokens");
     }
-    TokenList tokens = CatalogTranslator.removeQualifiers(query);
     CompletableFuture<CatalogResult> result = new CompletableFuture<>();
     return result.completeAsync(
         () -> {
@@ -103,7 +95,7 @@ public final class SystemCatalog implements AutoCloseable {
             Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
             var _ = result.whenComplete((_, _) -> deadline.cancel());
             current.functions().setContext(settings, processId, deadline);
-            return evaluateQuery(current, tokens, parameters, deadline);
+            return evaluateQuery(current, query, parameters, deadline);
           }
         },
         worker);
@@ -136,8 +128,7 @@ public final class SystemCatalog implements AutoCloseable {
       closeInstance();
       CatalogFunctions functions = new CatalogFunctions(peer, layout);
       SQLiteConnection database = CatalogDatabase.openDatabase(layout, functions);
-      instance =
-          new Instance(layout, functions, database, CatalogDatabase.readBooleanFlags(database));
+      instance = new Instance(layout, functions, database, CatalogDatabase.readColumns(database));
       return instance;
     } catch (SQLException exception) {
       throw new IllegalStateException("cannot build the system catalogs", exception);
@@ -146,11 +137,9 @@ public final class SystemCatalog implements AutoCloseable {
 
   private static CatalogResult evaluateQuery(
       Instance instance, TokenList tokens, List<@Nullable Object> parameters, Deadline deadline) {
-    checkNames(tokens);
-    BooleanColumns booleans = new BooleanColumns(tokens, instance.isBooleanByColumn());
-    String sql =
-        CatalogTranslator.translateQuery(tokens, booleans, instance.functions().getNames());
-    QueryExpansion.checkExpansion(sql);
+    CatalogTranslator.Query query =
+        new CatalogTranslator(tokens, parameters, instance.columnsByTable(), instance.functions())
+            .translateStatement();
     try {
       ProgressHandler.setHandler(
           instance.database(),
@@ -161,20 +150,22 @@ public final class SystemCatalog implements AutoCloseable {
               return deadline.isExpired() ? 1 : 0;
             }
           });
-      try (PreparedStatement statement = instance.database().prepareStatement(sql)) {
+      try (PreparedStatement statement = instance.database().prepareStatement(query.sql())) {
         for (int number = statement.getParameterMetaData().getParameterCount();
             number > 0;
             number--) {
-          statement.setObject(number, parameters.get(number - 1));
+          Object value = parameters.get(number - 1);
+          statement.setObject(
+              number, value instanceof BigDecimal decimal ? decimal.toPlainString() : value);
         }
-        return readResult(statement.executeQuery(), tokens, booleans);
+        return readResult(statement.executeQuery(), query.columns());
       }
     } catch (SQLException exception) {
       if (exception.getErrorCode() == Codes.SQLITE_NOMEM) {
         throw createLimitExceeded(CatalogDatabase.MAX_INSTRUCTION_COUNT + " instructions");
       }
-      if (String.valueOf(exception.getMessage()).contains(CatalogFunctions.DIVISION_BY_ZERO)) {
-        throw SqlState.DIVISION_BY_ZERO.createError(CatalogFunctions.DIVISION_BY_ZERO);
+      if (String.valueOf(exception.getMessage()).contains(ValueFunctions.DIVISION_BY_ZERO)) {
+        throw SqlState.DIVISION_BY_ZERO.createError(ValueFunctions.DIVISION_BY_ZERO);
       }
       throw deadline.isExpired()
           ? createLimitExceeded(TIMEOUT_MILLIS + " ms")
@@ -183,39 +174,15 @@ public final class SystemCatalog implements AutoCloseable {
     }
   }
 
-  /** Refuses SQLite's own tables, and {@code WITH}, whose expansion can take exponential memory. */
-  private static void checkNames(TokenList tokens) {
-    for (int index = 0; index < tokens.tokens().size(); index++) {
-      Token token = tokens.getToken(index);
-      if ((token.getKeyword().equals("with")
-              && !tokens.hasKeywords(index - 1, ")", "with", "ordinality"))
-          || (token.isName() && token.value().matches("(?i)(sqlite|pragma)_.*"))) {
-        throw createUnsupported("'" + token.value() + "' is not available");
-      }
-    }
-  }
-
-  private static CatalogResult readResult(
-      ResultSet results, TokenList tokens, BooleanColumns booleans) throws SQLException {
-    boolean hasRow = results.next();
-    ResultSetMetaData metadata = results.getMetaData();
-    BitSet booleanColumns = booleans.findColumns(metadata.getColumnCount());
-    List<Field> fields = new ArrayList<>();
-    for (int number = 1; number <= metadata.getColumnCount(); number++) {
-      fields.add(
-          new Field(
-              getFieldName(metadata.getColumnLabel(number), tokens),
-              switch (booleanColumns.get(number - 1)
-                  ? "BOOL"
-                  : metadata.getColumnTypeName(number)) {
-                case "BOOL" -> PostgresType.BOOL;
-                case "INT", "INTEGER" -> PostgresType.INT8;
-                default -> PostgresType.TEXT;
-              }));
-    }
+  private static CatalogResult readResult(ResultSet results, List<Operand> columns)
+      throws SQLException {
+    List<Field> fields =
+        columns.stream()
+            .map(column -> new Field(column.name(), column.type().getResultType()))
+            .toList();
     List<List<@Nullable String>> rows = new ArrayList<>();
     long byteCount = 0;
-    for (; hasRow; hasRow = results.next()) {
+    while (results.next()) {
       List<@Nullable String> row = new ArrayList<>(fields.size());
       for (Field field : fields) {
         String cell = results.getString(row.size() + 1);
@@ -229,17 +196,6 @@ public final class SystemCatalog implements AutoCloseable {
       rows.add(row);
     }
     return new CatalogResult(fields, rows, byteCount);
-  }
-
-  /** SQLite labels an expression with its text, and PostgreSQL with its function. */
-  private static String getFieldName(String label, TokenList tokens) {
-    if (label.matches("[a-z_]\\w*")
-        || tokens.tokens().stream()
-            .anyMatch(token -> token.isName() && token.value().equals(label))) {
-      return label;
-    }
-    Matcher call = CALL.matcher(label);
-    return call.matches() ? Objects.requireNonNull(call.group(1)) : UNNAMED_FIELD;
   }
 
   static PostgresException createLimitExceeded(String limit) {

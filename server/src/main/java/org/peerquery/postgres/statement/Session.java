@@ -144,7 +144,7 @@ public final class Session {
       return catalogQuery;
     } catch (PostgresException failure) {
       // The query parser has the better message for a misspelled FROM.
-      return String.valueOf(failure.getMessage()).contains("syntax error")
+      return String.valueOf(failure.getMessage()).matches("(?s)(syntax error|no such column).*")
           ? new NetworkQuery(this, tokens)
           : catalogQuery;
     }
