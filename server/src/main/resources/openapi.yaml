@@ -781,7 +781,7 @@ components:
             properties:
               kind:
                 type: string
-                enum: [stamped_literal, local_comparison, unfilled_lookup, blocked_relay, undeclared_key, round_trip, merged_records, mismatched_key, accepted, not_checked, ambiguous_template, recursive_cycle, ambiguous_key, record_keys, shared_record, unbounded_cycle, broken_mapping]
+                enum: [stamped_literal, local_comparison, unfilled_lookup, blocked_relay, undeclared_key, round_trip, merged_records, mismatched_key, accepted, not_checked, ambiguous_template, recursive_cycle, ambiguous_key, record_keys, shared_record, split_record, unbounded_cycle, broken_mapping]
               mapping: {type: string, description: Empty for `not_checked`}
               suspects: {type: array, items: {type: string}, description: 'The mappings that together cause it, the most suspect first'}
               message: {type: string}
