@@ -31,8 +31,8 @@ clause 2, and `party` is copied to a column without a foreign key. The copy join
 
 If both sides stand for rows, each makes a key from the pair of rows. With the other side's key, it would unite its own rows.
 The join costs only such mappings: the plans of `GeneratedNetworkTest` kept their 2,329 and 2,446 rewritings.
-A key that cannot be looked up by one join for each table passes no undeclared link on: one from several sets of columns of
-one table, or from several joined tables. A planner that gives stored rows only their own transition could drop these joins.
+The first version looked up one row for each table, and still crossed rows under a key from two joined tables. It now
+joins every row that the key reads, for each set of columns. A planner that gives stored rows only their own transition could drop these joins.
 
 ## Chosen: `SET KEYS` is obeyed, for each key
 

@@ -298,6 +298,25 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
     return signatures;
   }
 
+  /**
+   * Returns the equalities between two rows that the arguments read, by their sides. Those name a
+   * row by its position in the arguments, and so compare between the uses of one key.
+   */
+  Map<Set<Expression>, Condition> collectKeyRowJoins() {
+    List<Integer> keyIndexes = Expressions.listFromIndexes(getArguments());
+    Map<Set<Expression>, Condition> joins = new LinkedHashMap<>();
+    for (Condition conjunct : Conditions.listConjuncts(getSelect())) {
+      List<Expression> sides = Conditions.listOperands(conjunct);
+      List<Integer> indexes = Expressions.listFromIndexes(sides);
+      if (conjunct instanceof Condition.Equal
+          && indexes.size() == 2
+          && keyIndexes.containsAll(indexes)) {
+        joins.put(Set.copyOf(Expressions.renameEntries(sides, keyIndexes::indexOf)), conjunct);
+      }
+    }
+    return joins;
+  }
+
   /** Returns whether the rule writes the columns of this key as values, and no other column. */
   boolean writesOnlyKeyValue() {
     List<Expression> values =

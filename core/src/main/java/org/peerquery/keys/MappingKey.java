@@ -107,18 +107,9 @@ public final class MappingKey {
         KeyUse.groupBySignature(KeyUse.unifyTypes(uses, targetLayout)));
   }
 
-  /**
-   * Returns whether it has clause 2 or 3, and a join with one source row for each group yields its
-   * keys under distinct labels.
-   */
-  boolean canBeLookedUp() {
-    return (clause == KeyClause.ROW || clause == KeyClause.LOOKUP)
-        && groups.stream()
-                .map(group -> group.getFirst().findTableIndex())
-                .filter(tableIndex -> tableIndex >= 0)
-                .distinct()
-                .count()
-            == groups.size();
+  /** Returns whether it has clause 2 or 3, and so keeps apart stored rows with one value. */
+  boolean separatesEqualValues() {
+    return clause == KeyClause.ROW || clause == KeyClause.LOOKUP;
   }
 
   /** Returns this key as also made by {@code uses}, whose source rows meet only under clause 4. */
