@@ -64,7 +64,13 @@ so nothing stored changes. A marker in new revisions would be exact, but older v
 by version 1, or by its [deferred digest](bugs/first-load-skips-refusals.md) while the history retains that. A save can no longer keep an
 ambiguous key because the previous version had it, since the result would be broken at once.
 
-## What the property test leaves out
+## What the property tests found
+
+Both ran on seeds 1,000 to 2,499. `KeysByRowTest` passed all. `RecordIdentityTest` failed two:
+
+- One crossed rows. Under network scope, the lookup for an undeclared column was compiled like a user's join, which matches
+  different spellings by value. So `UPPER` united `a/7` and `A/7` there, and nowhere else. A lookup now compares the hidden keys always.
+- One reached the rewriting limit, with such a lookup and three joins through `TRIM` or `REPLACE`. It passed after the same fix.
 
 Of the first 500 chains with cycles, five gave a `partial` answer. Four had network scope on the
 cycle, and two of those took over a minute. The fifth had it before a cycle that needed the chase. The test now draws no network
