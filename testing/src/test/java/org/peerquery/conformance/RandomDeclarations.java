@@ -51,6 +51,14 @@ final class RandomDeclarations {
     return uniqueAttributes.get(table.name());
   }
 
+  /** A parent with two spellings of a referenced value would make the peer withhold its child. */
+  boolean mayIgnoreCase(RandomTable table, Attribute attribute) {
+    return attribute == getUniqueAttribute(table)
+        || tables.stream()
+            .map(child -> references.get(child.name() + "." + attribute.getColumnName()))
+            .noneMatch(table.name()::equals);
+  }
+
   /** Returns whether the local {@code column} accepts literals. */
   boolean referencesCodeTable(RandomTable table, String column) {
     return codeTables.contains(references.get(table.name() + "." + column));

@@ -55,7 +55,7 @@ final class RandomNetwork {
           "p" + index,
           new CaseFile.Peer(
               tables.stream()
-                  .map(table -> table.generateScript(choices, declared.getUniqueAttribute(table)))
+                  .map(table -> table.generateScript(choices, declared))
                   .collect(Collectors.joining()),
               declared.formatYaml()));
     }

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A table of a random network.
@@ -50,7 +49,8 @@ record RandomTable(String name, SortedMap<String, String> keyColumns, List<Attri
   }
 
   /** Returns the statements that create and fill this table, one on each line. */
-  String generateScript(Choices choices, @Nullable Attribute uniqueAttribute) {
+  String generateScript(Choices choices, RandomDeclarations declarations) {
+    Attribute uniqueAttribute = declarations.getUniqueAttribute(this);
     List<String> definitions = new ArrayList<>();
     keyColumns
         .keySet()
@@ -65,7 +65,11 @@ record RandomTable(String name, SortedMap<String, String> keyColumns, List<Attri
           attribute.getColumnName()
               + " "
               + attribute.sqlType
-              + (attribute.isText() && choices.drawChance(15) ? " COLLATE NOCASE" : "")
+              + (attribute.isText()
+                      && choices.drawChance(15)
+                      && declarations.mayIgnoreCase(this, attribute)
+                  ? " COLLATE NOCASE"
+                  : "")
               + (choices.drawChance(8) || attribute == uniqueAttribute ? " UNIQUE" : ""));
     }
     StringBuilder script =
