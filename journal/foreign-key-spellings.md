@@ -31,6 +31,36 @@ a `SpellingResolver`, and no lookup. A member without such a key runs no further
 - **Commits.** A subquery that reads a mapped column resolves the spellings again, once for each state. So do a filter's build, the check of code rows and an
   export. A difference rebuilds the schema and repeats the subquery. A monitor on the rows that were read, as for
   [primary keys](bugs/key-check-after-each-commit.md), cannot work: the row that a probe misses is the one at fault.
-- **Grouping, not joining.** The query unites both tables, groups them by the key, and joins only the groups that differ, since MariaDB has no hash join by default.
+- **Grouping, not joining.** The query unites both tables and groups them by the key, since MariaDB has no hash join by default. A check may outlast its
+  subquery's deadline for 30 s if later subqueries can reuse it.
 
-MEASURED
+## Measurements and wrong guesses
+
+MariaDB with 40,000 parents without an index and 40,000 children, both `VARCHAR(255)`. Single runs on 32 cores with a load of 60 to 130, so only the ratios count.
+
+| Step | Result |
+| --- | --- |
+| The first query, in the server's client | 1.9 s for `VARCHAR(255)`, and 0.4 s for `TEXT`. The temporary table's wide key was the cost, not the long text that had been feared. |
+| With `SQL_BIG_RESULT`, which sorts | 0.23 s. A sort compares only `max_sort_length` bytes, so only columns that fit get the hint. |
+| Joining each differing group back to the rows, to list its spellings | The plan was a nested loop, so a column that is wholly in lower case would take 40,000 × 80,000 comparisons. Now the grouping returns each group's least and greatest spelling, and only groups with a third are joined. |
+
+One lookup with a join, through a live peer, with the final queries:
+
+| State | Seconds |
+| --- | --- |
+| No commit since the last check | 0.04 to 0.16 |
+| After a commit that keeps all spellings equal | 0.8 |
+| After a commit with one new spelling | 3.3 |
+| After a commit that respells all 40,000 children | 5.2 |
+
+A new spelling is resolved three times: by the failing check, by the schema's build, and by the repeated subquery. Handing the first result on is untried.
+
+`RandomForeignKeyTest` compares the published join with the engine's, after each of three commits and in a snapshot. Reading the old rules for it showed three
+more shapes that lookups had been trusted with: two tables that reference each other, parents under `NOCASE` and `RTRIM`, and a `references` entry between two
+collations that MariaDB compares by conversion.
+
+## What remains
+
+- A lookup can still add a row. If a case-sensitive table has `Box` and `BOX` and both read as their parent's `Box`, each joins the other's children. The property
+  test therefore requires only that no row is missing where lookups meet several collations.
+- Without a change token, as on MySQL, or with a view, each subquery that reads such a key scans its tables.

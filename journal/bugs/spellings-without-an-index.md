@@ -11,7 +11,7 @@
   | A column has two parents, and their collations differ, or a view replaces one whose column is not unique | SQLite |
 
 - **Cause:** A row reads in its parent's spelling through one lookup, which the peer makes only where an index serves it.
-- **Fix:** **Still open.** Lookups without an index were built, through a materialized derived table for `references`. They gave the right rows for the first three layouts. But on 40,000 rows of one spelling, a join of 500 rows went from about 0.1 s to `partial` at a timeout of 5 s: on SQLite and PostgreSQL, and with `VARCHAR(255)` or `TEXT` on MariaDB and MySQL. A scan of the hierarchy became `partial` on SQLite and PostgreSQL. That would break consistent databases that work today, so it was not kept.
+- **Fix:** The engine [lists the differing spellings, and the peer maps them](../foreign-key-spellings.md). Before that, lookups without an index were built, through a materialized derived table for `references`. They gave the right rows for the first three layouts. But on 40,000 rows of one spelling, a join of 500 rows went from about 0.1 s to `partial` at a timeout of 5 s: on SQLite and PostgreSQL, and with `VARCHAR(255)` or `TEXT` on MariaDB and MySQL. A scan of the hierarchy became `partial` on SQLite and PostgreSQL. That would break consistent databases that work today, so it was not kept.
   Two more designs were written as SQL and run in SQLite alone, on 40,000 rows. Both gave the right spelling, and neither was built into the peer:
 
   | Design | CPU time, before and after | Why not |
@@ -23,9 +23,9 @@
 - **No spelling serves two collations:** Let the case-insensitive parent hold one row `a`, the other parent `StA` and `STA`, and let one child row reference `a` and each of those. The joins require `StA` = first child = `a` = second child = `STA`.
   Equality is transitive, so the first child would also join `STA`, which it does not reference. One published value for each cell cannot give these joins, as with [several spellings](parent-with-several-spellings.md).
   Where the second parent has only one of the two, a spelling exists, but finding that out takes a case-insensitive lookup that its index cannot serve.
-- **Test:** In `SqliteKeysTest`, `joinsAParentWithoutAnIndex`, `joinsAHierarchyWhoseTextColumnStartsNoIndex`, `joinsTwoParentsIfAViewReplacesOneWithACompositeKey` and `joinsTwoParentsOfDifferentCollations` are expected to fail.
+- **Test:** In `SqliteKeysTest`, `joinsAParentWithoutAnIndex`, `joinsAHierarchyWhoseTextColumnStartsNoIndex`, `joinsTwoParentsIfAViewReplacesOneWithACompositeKey` and `joinsTwoParentsOfDifferentCollations` were expected to fail before. `RandomForeignKeyTest` covers the family.
 - **Script:** `foreign_key_leads.py`, `unindexed_parent_cost.py`, `spelling_prototypes.py`.
-- **Cost:** None.
+- **Cost:** A scan of both tables after each commit. A child that no spelling serves is withheld.
 
 ## Leads that are no bug
 

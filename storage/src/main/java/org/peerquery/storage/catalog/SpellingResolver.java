@@ -41,18 +41,41 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
       ColumnId id, String name, PublishedColumn column, boolean isMapped, String countSql) {}
 
   /**
-   * One text column of a foreign key. Its queries select, for each key value that has a parent, a
-   * child and several spellings: the least and the greatest spelling of the parent, and each one.
+   * The queries for the key values that have a parent, a child and several spellings. Each row has
+   * the least and the greatest spelling of the parent, and then spellings of either table.
    *
-   * @param keySql compares the whole key; null if a lookup or an exact comparison settles it
-   * @param columnSql compares only this column
+   * @param extremesSql selects the least and the greatest spelling of each such value
+   * @param remainderSql selects each spelling of the values that have more than two
+   */
+  record Search(String extremesSql, String remainderSql) {
+    /** Passes on both spellings of the parent and one further spelling at a time. */
+    void visitSpellings(SqlReader reader, SqlReader.RowVisitor visitor) throws SQLException {
+      boolean[] hasRows = {false};
+      reader.visitRows(
+          extremesSql,
+          row -> {
+            hasRows[0] = true;
+            visitor.visitRow(new @Nullable String[] {row[0], row[1], row[2]});
+            visitor.visitRow(new @Nullable String[] {row[0], row[1], row[3]});
+          });
+      if (hasRows[0]) {
+        reader.visitRows(remainderSql, visitor);
+      }
+    }
+  }
+
+  /**
+   * One text column of a foreign key.
+   *
+   * @param keySearch compares the whole key; null if a lookup or an exact comparison settles it
+   * @param columnSearch compares only this column
    */
   record Link(
       Member child,
       Member parent,
       boolean isComposite,
-      @Nullable String keySql,
-      String columnSql) {}
+      @Nullable Search keySearch,
+      Search columnSearch) {}
 
   /** No spelling serves the rows of {@code child}, for the {@code reason} given with its remedy. */
   record Conflict(Member child, String reason) {}
@@ -74,12 +97,13 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
     Map<String, Set<String>> classesByText = new HashMap<>();
     Set<String> childSpellings = new HashSet<>();
     for (Link link : links) {
-      if (link.keySql() == null) {
+      Search search = link.keySearch();
+      if (search == null) {
         continue;
       }
       TreeMap<String, String> lastSpellingsByFirst = new TreeMap<>();
-      reader.visitRows(
-          link.keySql(),
+      search.visitSpellings(
+          reader,
           row -> {
             String first = convertText(link.parent(), row[0]);
             String last = convertText(link.parent(), row[1]);
@@ -133,7 +157,9 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
       countsByMember.put(member, countTexts(reader, member, classesByText.keySet()));
     }
     for (Link link : links) {
-      Map<String, Set<String>> keysByText = readEqualTexts(reader, link, classesByText.keySet());
+      // A sole key has made the classes, and so equates all texts of each.
+      Map<String, Set<String>> keysByText =
+          links.size() == 1 ? classesByText : readEqualTexts(reader, link, classesByText.keySet());
       Map<String, Long> childCounts = Objects.requireNonNull(countsByMember.get(link.child()));
       Map<String, Long> parentCounts = Objects.requireNonNull(countsByMember.get(link.parent()));
       for (Set<String> texts : classesByFirstText.values()) {
@@ -227,14 +253,15 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
   private static Map<String, Set<String>> readEqualTexts(
       SqlReader reader, Link link, Set<String> texts) throws SQLException {
     Map<String, Set<String>> keysByText = new HashMap<>();
-    reader.visitRows(
-        link.columnSql(),
-        row -> {
-          String text = convertText(link.child(), row[2]);
-          if (row[0] != null && text != null && texts.contains(text)) {
-            keysByText.computeIfAbsent(text, _ -> new HashSet<>()).add(row[0]);
-          }
-        });
+    link.columnSearch()
+        .visitSpellings(
+            reader,
+            row -> {
+              String text = convertText(link.child(), row[2]);
+              if (row[0] != null && text != null && texts.contains(text)) {
+                keysByText.computeIfAbsent(text, _ -> new HashSet<>()).add(row[0]);
+              }
+            });
     return keysByText;
   }
 

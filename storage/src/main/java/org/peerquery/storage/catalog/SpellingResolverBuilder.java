@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.Settings.KeyPart;
@@ -167,21 +168,21 @@ final class SpellingResolverBuilder {
               Objects.requireNonNull(members.get(edge.child())),
               Objects.requireNonNull(members.get(edge.parent())),
               edge.parts().size() > 1,
-              edge.isSettled() ? null : formatSpellingSearch(edge, edge.parts()),
-              formatSpellingSearch(edge, List.of(new KeyPart(edge.child(), edge.parent())))));
+              edge.isSettled() ? null : createSearch(edge, edge.parts()),
+              createSearch(edge, List.of(new KeyPart(edge.child(), edge.parent())))));
     }
     return new SpellingResolver(List.copyOf(members.values()), List.copyOf(links));
   }
 
   /**
-   * Returns a query of a {@link SpellingResolver.Link}. It groups the rows of both tables by {@code
-   * parts} and joins only the groups that differ, since MariaDB needs quadratic time to join long
-   * text without an index.
+   * Groups the rows of both tables by {@code parts}. It joins only the groups with a third
+   * spelling, since MariaDB needs quadratic time to join wide text without an index.
    */
-  private String formatSpellingSearch(Edge edge, List<KeyPart> parts) throws SQLException {
+  private SpellingResolver.Search createSearch(Edge edge, List<KeyPart> parts) throws SQLException {
     StringJoiner parentKeys = new StringJoiner(", ");
     StringJoiner childKeys = new StringJoiner(", ");
     StringJoiner keys = new StringJoiner(", ");
+    StringJoiner nullConditions = new StringJoiner(" AND ");
     StringJoiner conditions = new StringJoiner(" AND ");
     for (int index = 0; index < parts.size(); index++) {
       TableColumn child = parts.get(index).child();
@@ -193,6 +194,7 @@ final class SpellingResolverBuilder {
       parentKeys.add(formatKey(parent, isExactText) + " AS " + key);
       childKeys.add(collation != null ? collation.operandSql() : formatKey(child, isExactText));
       keys.add(key);
+      nullConditions.add(key + " IS NOT NULL");
       conditions.add(
           "peerquery_groups.%1$s %2$s peerquery_rows.%1$s"
               .formatted(key, collation != null ? collation.operatorSql() : "="));
@@ -206,17 +208,27 @@ final class SpellingResolverBuilder {
                 childKeys,
                 formatValue(edge.child()),
                 edge.child().table().fromSql());
-    return """
-        SELECT DISTINCT peerquery_first, peerquery_last, peerquery_value FROM (
-          SELECT %1$s, min(%2$s) AS peerquery_first, max(%2$s) AS peerquery_last FROM %3$s GROUP BY %1$s
-          HAVING min(peerquery_is_parent) < max(peerquery_is_parent) AND min(peerquery_value) <> max(peerquery_value)
-        ) AS peerquery_groups JOIN %3$s ON %4$s\
+    String groupsSql =
         """
-        .formatted(
-            keys,
-            "CASE WHEN peerquery_is_parent = 1 THEN peerquery_value END",
-            rowsSql,
-            conditions);
+        SELECT %4$s%1$s, min(%2$s) AS peerquery_first, max(%2$s) AS peerquery_last,
+          min(peerquery_value) AS peerquery_least, max(peerquery_value) AS peerquery_greatest
+        FROM %3$s GROUP BY %1$s HAVING min(peerquery_is_parent) < max(peerquery_is_parent) AND %5$s
+          AND min(peerquery_value) <> max(peerquery_value)\
+        """
+            .formatted(
+                keys,
+                "CASE WHEN peerquery_is_parent = 1 THEN peerquery_value END",
+                rowsSql,
+                reader.findGroupingHint(
+                    parts.stream()
+                        .flatMap(part -> Stream.of(part.child(), part.parent()))
+                        .toList()),
+                nullConditions);
+    return new SpellingResolver.Search(
+        "SELECT peerquery_first, peerquery_last, peerquery_least, peerquery_greatest FROM (%s) AS peerquery_groups"
+            .formatted(groupsSql),
+        "SELECT DISTINCT peerquery_first, peerquery_last, peerquery_value FROM (%s AND count(DISTINCT peerquery_value) > 2) AS peerquery_groups JOIN %s ON %s"
+            .formatted(groupsSql, rowsSql, conditions));
   }
 
   private String formatKey(TableColumn column, boolean isExactText) throws SQLException {

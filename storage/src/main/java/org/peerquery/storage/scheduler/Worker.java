@@ -49,6 +49,10 @@ public final class Worker implements AutoCloseable {
   private static final long IDLE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_INVALID_SNAPSHOTS = 2;
   private static final long PREFETCH_TIMEOUT_MILLIS = 250;
+
+  /** A check that each subquery's deadline cuts short would be repeated without end. */
+  private static final long SPELLING_CHECK_TIMEOUT_MILLIS = 30_000;
+
   private static final long PREFETCH_BACKOFF_MILLIS = 500;
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long LOG_INTERVAL_MILLIS = 10_000;
@@ -377,12 +381,12 @@ public final class Worker implements AutoCloseable {
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;
     try {
-      verifySpellings(subquery, reader);
+      verifySpellings(subquery, reader, attempt);
       SubqueryResult result = execution.evaluateSubquery();
       monitor.verifyKeys();
       if (session.isValidatedByRereading()) {
         // A table without transactions can have changed since the first check.
-        verifySpellings(subquery, reader);
+        verifySpellings(subquery, reader, attempt);
       }
       SubqueryProto.Lookups lookups = task.reportsLookups() ? execution.reportLookups() : null;
       keepsColumns = lookups != null;
@@ -497,17 +501,26 @@ public final class Worker implements AutoCloseable {
   }
 
   /** After a failure, the next snapshot has a schema with the current spellings. */
-  private void verifySpellings(CompiledSubquery subquery, TableReader reader) throws SQLException {
+  private void verifySpellings(CompiledSubquery subquery, TableReader reader, WorkBudget attempt)
+      throws SQLException {
     List<PublishedTable> tables = getSchema().tables();
     for (int index = 0; index < tables.size(); index++) {
       PublishedTable table = tables.get(index);
-      if (!table.spellingChecks().isEmpty() && subquery.readsTable(index)) {
-        BitSet columns = reader.getReadColumns(index);
-        boolean readsRecord = columns.get(table.columns().size());
+      if (table.spellingChecks().isEmpty() || !subquery.readsTable(index)) {
+        continue;
+      }
+      BitSet columns = reader.getReadColumns(index);
+      boolean readsRecord = columns.get(table.columns().size());
+      if (!table.isVolatile() && (session.isEmbedded() || session.findVersion() != null)) {
+        attempt.setSharedWorkDeadline(Deadline.afterMillis(SPELLING_CHECK_TIMEOUT_MILLIS));
+      }
+      try {
         if (!catalog.verifySpellings(
             session, table, column -> readsRecord || columns.get(column))) {
           throw new Session.RewrittenException();
         }
+      } finally {
+        attempt.setSharedWorkDeadline(null);
       }
     }
   }
