@@ -58,11 +58,13 @@ final class RevocationValidator {
 
   private static List<Revision> listPages(RegistryState state, String owner) {
     List<Revision> pages = new ArrayList<>();
-    while (state.findLastRevision(RevokedTokens.createKey(owner, pages.size()))
-        instanceof Revision page) {
+    while (true) {
+      Revision page = state.findLastRevision(RevokedTokens.createKey(owner, pages.size()));
+      if (page == null) {
+        return pages;
+      }
       pages.add(page);
     }
-    return pages;
   }
 
   private static void checkLimit(
