@@ -8,3 +8,6 @@
   is dimmed once the page knows a later version.
 - **Not covered:** The browser's history keeps the URLs of the queries that were run.
 - **Tests:** `client.test.js` and `answers.test.js`.
+
+Four smaller faults were fixed with it, each with a test: a conflict blamed "someone else" for the user's own Save whose response was lost,
+the list of mappings kept an outage's error after a Save, a draft whose name was taken could not be renamed, and a click at a bar discarded a typed name.

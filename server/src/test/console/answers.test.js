@@ -146,6 +146,16 @@ test("a save dims an earlier answer until its search runs again", async (context
   assert.equal(await page.locator(".stale:visible").count(), 0);
 });
 
+test("a click at a bar keeps a typed name", async (context) => {
+  const page = await openBonn(context, GOETHE_SEARCH);
+  await waitForText(page, "Complete answer");
+  await page.getByLabel("Name, in any order").fill("schil");
+  await findButton(page, /^1811: /).click();
+  await page.getByRole("heading", { name: /of 1811/ }).waitFor();
+  await waitForValue(page, "Name, in any order", "schil");
+  await waitForText(page, "You have changed the query");
+});
+
 test("a late error of a search leaves the focus in the edited field", async (context) => {
   const page = await openBonn(context, {});
   await page.getByLabel("Saved search").selectOption("Letters of a period");

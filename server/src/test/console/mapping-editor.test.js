@@ -123,6 +123,40 @@ test("a conflict names a suspension, and refreshes the list", async (context) =>
   await findButton(page, "disputed").waitFor({ state: "hidden" });
 });
 
+test("a conflict names the user's own Save whose response was lost", async (context) => {
+  const { page, editor } = await editMapping(context, "lost_response");
+  await failNextRequest(page, "**/v1/mappings/lost_response");
+  await findButton(page, "Save").click();
+  await waitForText(page, "did not respond");
+  const version = await demo.changeMapping("lost_response", EDITED_SQL);
+  await editor.fill(`${EDITED_SQL} again`);
+  await findButton(page, "Save").click();
+  await waitForText(page, `your earlier Save took effect in version ${version}`);
+});
+
+test("a draft whose name was taken can get another", async (context) => {
+  const { page, editor } = await editMapping(context, "before_rename");
+  await openDraft(page, "jena");
+  await editor.fill(EDITED_SQL);
+  await page.getByLabel("Mapping name").fill("taken");
+  await demo.changeMapping("taken", MAPPING_SQL);
+  await findButton(page, "Save").click();
+  await findButton(page, "Use another name").click();
+  await page.getByLabel("Mapping name").fill("renamed");
+  await findButton(page, "Save").click();
+  await findButton(page, "renamed").waitFor();
+});
+
+test("a Save removes the list's error of an earlier outage", async (context) => {
+  const { page } = await editMapping(context, "after_outage");
+  await followLink(page, "Search");
+  await failNextRequest(page, "**/v1/network");
+  await followLink(page, "Mappings");
+  await waitForText(page, "did not respond");
+  await findButton(page, "Save").click();
+  await page.getByText("did not respond").waitFor({ state: "hidden" });
+});
+
 test("a closed editor's late check leaves the stored text alone", async (context) => {
   const { page, editor } = await editMapping(context, "closed");
   const finishCheck = await blockRequest(page, "**/check", () => findButton(page, "Check").click());

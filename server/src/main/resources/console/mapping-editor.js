@@ -43,6 +43,8 @@ export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
   let isClosed = false;
   /** The version of the conflict that `outcome` shows, or 0. */
   let conflictVersion = 0;
+  /** The texts of the saves that may have taken effect without a response. @type {Set<string>} */
+  const unconfirmedSqls = new Set();
   let actionQueue = Promise.resolve();
   /** The text that `outcome` describes. @type {MappingText | undefined} */
   let submittedText;
@@ -74,14 +76,18 @@ export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
     isClosed = true;
   }
 
+  /** @param {Revision} revision */
+  function describeRevision(revision) {
+    return revision.sql !== null && !revision.suspension_reason && unconfirmedSqls.has(revision.sql)
+      ? `your earlier Save took effect in version ${revision.version}`
+      : describeOtherRevision(revision);
+  }
+
   function updateStaleMarker() {
     const { name, sql } = readText();
     const latest = revisions.at(-1);
     if (latest && latest.version > Math.max(baseVersion, conflictVersion)) {
-      staleMarker.setStale(
-        true,
-        `This is not the current state: ${describeOtherRevision(latest)}.`,
-      );
+      staleMarker.setStale(true, `This is not the current state: ${describeRevision(latest)}.`);
     } else {
       staleMarker.setStale(
         submittedText !== undefined && (submittedText.name !== name || submittedText.sql !== sql),
@@ -173,7 +179,9 @@ export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
         await client.changeMapping(name, sql, expectedVersion),
       );
     } catch (error) {
-      if (!(error instanceof ApiError && error.status === 412)) throw error;
+      const status = error instanceof ApiError ? error.status : 0;
+      if (sql !== null && (status === 0 || status >= 500)) unconfirmedSqls.add(sql);
+      if (status !== 412) throw error;
       await showConflict(name, sql === null, error);
     }
     await onChange();
@@ -204,16 +212,17 @@ export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
 
   /**
    * Keeps `baseVersion`, so that Save is refused again. Throws `refusal` if it cannot show more.
-   * @param {string} name @param {boolean} isDeletion @param {ApiError} refusal
+   * @param {string} name @param {boolean} isDeletion @param {unknown} refusal
    */
   async function showConflict(name, isDeletion, refusal) {
+    const renameButton = isDraft ? createButton("Use another name", unbindName) : "";
     bindName(name);
     const latest = (await refreshHistory()).at(-1);
     if (latest === undefined || isClosed) throw refusal;
     const { version, sql, suspension_reason } = latest;
     conflictVersion = version;
     outcome.replaceChildren(
-      createErrorBox(`Nothing was changed, because ${describeOtherRevision(latest)}.`),
+      createErrorBox(`Nothing was changed, because ${describeRevision(latest)}.`),
       createElement("pre", {}, sql ?? ""),
       createButton(
         isDeletion
@@ -221,7 +230,19 @@ export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
           : `Replace version ${version} with my text${suspension_reason ? ", and end the suspension" : ""}`,
         () => enqueueAction((text) => submitChange(name, isDeletion ? null : text.sql, version)),
       ),
+      renameButton,
     );
+  }
+
+  /** Turns the edit back into a draft. */
+  function unbindName() {
+    isDraft = true;
+    revisions = [];
+    submittedText = undefined;
+    outcome.replaceChildren();
+    showHistory();
+    recordEdit();
+    nameInput.select();
   }
 
   /** Turns a draft into an edit of the existing mapping `name`. @param {string} name */

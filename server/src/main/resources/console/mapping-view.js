@@ -117,7 +117,7 @@ export function createMappingView(session) {
     editor = createMappingEditor(
       session,
       mapping,
-      () => refreshList().catch(showError),
+      () => refreshList().then(() => errorArea.replaceChildren(), showError),
       (message) => {
         lateOutcomeArea.append(message);
         // The open editor may show the mapping that the closed one has just changed.

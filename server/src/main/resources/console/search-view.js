@@ -31,6 +31,8 @@ export function createSearchView(session, onEditAsSql) {
   let answeredUrl = "";
   /** The URL of that answer's SQL, with its filters and version. */
   let answeredSqlUrl = "";
+  /** What the fields keep while a filter's link opens. @type {string[]} */
+  let typedValues = [];
   /** What was typed into the fields of the other searches. @type {Map<string, string>} */
   const valuesByLabel = new Map();
   const errorArea = createElement("div");
@@ -139,7 +141,10 @@ export function createSearchView(session, onEditAsSql) {
     setAnsweredSql(rows, link);
     const filters = { archive: link.archive, year: byYear && link.year };
     /** @param {import("./count-summary.js").Filters} change */
-    const applyFilter = (change) => location.assign(formatLink({ ...link, ...change }));
+    const applyFilter = (change) => {
+      typedValues = inputs.map((input) => input.value);
+      location.assign(formatLink({ ...link, ...change }));
+    };
     await panel.runQuery(rows, link, (runQuery, onRetry) =>
       Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]).then(
         (answers) => createCountSummary(counts.noun, ...answers, filters, applyFilter, onRetry),
@@ -179,7 +184,10 @@ export function createSearchView(session, onEditAsSql) {
     }
     selector.selectedIndex = titles.indexOf(link.search);
     showFields(link.params ?? []);
-    await runSearch(link);
+    const pendingSearch = runSearch(link);
+    for (const [index, value] of typedValues.splice(0).entries()) inputs[index].value = value;
+    recordEdit();
+    await pendingSearch;
   }
 
   return { element, openLink };
