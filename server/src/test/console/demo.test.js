@@ -128,8 +128,8 @@ test("another peer's token and malformed links get an explanation", async (conte
   await waitForText(page, 'the search "Absent", which this archive does not offer');
   await page.goto(`${url}/#search=All+authors&version=1x`);
   await waitForText(page, "expected an integer");
-  await page.goto(`${url}/#search=Letters+of+a+period&param=1790&param=circa+1800`);
-  await waitForText(page, "To year: 'circa 1800'");
+  await page.goto(`${url}/#search=Letters+of+a+period&param=1790&param=unknown`);
+  await waitForText(page, "To year: 'unknown'");
   await saveScreenshot(page, "invalid-parameter");
 });
 

@@ -26,9 +26,9 @@ import org.peerquery.storage.DatabaseServer;
 final class RandomCatalogExpressionTest {
   private static final int SEED_COUNT = Integer.getInteger("catalog.seeds", 2_000);
 
-  /** The rows and columns on which a peer's catalog agrees with PostgreSQL's. */
-  private static final String QUERY =
-      "SELECT %s FROM pg_type t WHERE oid IN (16, 23, 25) ORDER BY t.oid";
+  /** Selects types that both catalogs have. */
+  private static final String FROM_CLAUSE =
+      " FROM pg_type t WHERE oid IN (16, 23, 25) ORDER BY t.oid";
 
   private static final Pattern PLACEHOLDER = Pattern.compile("#[ibta]");
 
@@ -89,7 +89,8 @@ final class RandomCatalogExpressionTest {
       try (Connection reference = server.openConnection("code_points")) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
           Random random = new Random(seed);
-          String sql = QUERY.formatted(generateExpression(random, pickType(random), 1 + seed % 3));
+          String sql =
+              "SELECT " + generateExpression(random, pickType(random), 1 + seed % 3) + FROM_CLAUSE;
           List<@Nullable String> expected = queryPostgres(reference, sql);
           List<@Nullable String> actual = queryCatalog(catalog, sql);
           validCount += expected.isEmpty() ? 0 : 1;

@@ -130,7 +130,10 @@ final class ValueFunctions {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       boolean isEscape = !isEscaped && escape.indexOf(character) == 0;
-      pattern.append(isEscape ? "\\" : character == '\\' && !isEscaped ? "\\\\" : character);
+      if (!isEscape && !isEscaped && character == '\\') {
+        pattern.append('\\');
+      }
+      pattern.append(isEscape ? '\\' : character);
       isEscaped = isEscape;
     }
     return pattern.toString();
@@ -144,7 +147,8 @@ final class ValueFunctions {
     if (!call.isNull(1) && elements.contains(call.getValue(1))) {
       return true;
     }
-    return !elements.isEmpty() && (call.isNull(1) || elements.contains(null)) ? null : false;
+    boolean isUnknown = !elements.isEmpty() && (call.isNull(1) || elements.contains(null));
+    return isUnknown ? null : false;
   }
 
   private static @Nullable Object getElement(FunctionCall call) {
