@@ -119,8 +119,7 @@ final class MappingValidator {
     for (Change change : changes) {
       String problem =
           change instanceof Change.MappingChange mapping
-              ? GraphCompiler.findKeyProblem(
-                  graph.mappings().get(mapping.name()), graph.layouts()::get)
+              ? GraphCompiler.findKeyProblem(graph.mappings().get(mapping.name()), graph::getLayout)
               : null;
       if (problem != null) {
         throw new PeerQueryException(ErrorCode.INVALID_MAPPING, problem);
