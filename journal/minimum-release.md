@@ -29,3 +29,7 @@ without a fencing token; last in d9dcdbd2. A wrong guess was that the suffix cou
 so receivers still strip it. `pinLayouts` stays, since summaries of stored snapshots now need the layouts.
 
 The tests that ran 170d5c1c only to obtain its files now extract them from three archives, and run their peers in the test's process.
+
+**Checked.** Eight processes of 597893b4 were upgraded one at a time under queries and publishes, with the voters in the middle. Of 620 answers, 508 were
+complete and 112 listed only the member that was restarting; every row count was within what the covered members hold. With old members allowed to count,
+`MinimumReleaseTest` fails on the count of quotients.

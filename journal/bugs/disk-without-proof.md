@@ -7,4 +7,4 @@
   A snapshot whose views neither the manifest, the publish log nor `accepted-layout.json` records is withdrawn whole. A start writes `accepted-layout.json`
   anew, so the loss is first noted in the publish log; otherwise a crash before the withdrawal would hide it.
 - **Cost.** A snapshot of 170d5c1c is not served from its mirror after the loss of its owner's disk, unless it was published again since.
-- **Tests.** `SnapshotRestoreTest`, `SnapshotUpgradeTest`, and the property test `RandomRestoreTest`.
+- **Tests.** `SnapshotRestoreTest`, `SnapshotUpgradeTest`, and the property test `RandomSnapshotRestoreTest`.

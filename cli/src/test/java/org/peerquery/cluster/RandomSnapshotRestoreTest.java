@@ -30,7 +30,7 @@ import org.peerquery.storage.SqliteFixture;
  * files is deleted or returns to a random earlier state. Until the next command, no withdrawn title
  * may appear. The voter bonn asks, and mirrors weimar under odd seeds.
  */
-final class RandomRestoreTest {
+final class RandomSnapshotRestoreTest {
   private static final int ROUND_COUNT = Integer.getInteger("restoreRoundCount", 6);
   private static final String PUBLISH_LOG = "publish.state";
   private static final List<String> STATE_FILES =
