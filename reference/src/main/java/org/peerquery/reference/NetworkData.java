@@ -6,6 +6,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
@@ -25,18 +28,16 @@ import org.peerquery.storage.config.PeerConfig;
 public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph graph) {
   /** Reads the layouts and the mappings of {@code directory}, and no rows. */
   public static NetworkData loadNetwork(NetworkDirectory directory) {
-    SortedMap<String, Catalog> catalogs = new TreeMap<>();
-    directory
-        .peerConfigFiles()
-        .forEach(
-            (peer, file) -> catalogs.put(peer, Catalog.openCatalog(PeerConfig.loadFile(file))));
+    SortedMap<String, Catalog> catalogs =
+        convertValues(
+            directory.peerConfigFiles(),
+            (_, file) -> Catalog.openCatalog(PeerConfig.loadFile(file)));
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     catalogs.forEach((peer, catalog) -> layouts.put(peer, catalog.getLayout()));
-    SortedMap<String, Mapping> mappings = new TreeMap<>();
-    directory
-        .readMappings()
-        .forEach(
-            (name, sql) -> mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get)));
+    SortedMap<String, Mapping> mappings =
+        convertValues(
+            directory.readMappings(),
+            (name, sql) -> MappingParser.parseMapping(name, sql, layouts::get));
     return new NetworkData(catalogs, new MappingGraph(0, layouts, mappings, new TreeMap<>()));
   }
 
@@ -65,5 +66,21 @@ public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph grap
 
   public Query parseQuery(String peer, String sql, List<@Nullable Object> params) {
     return new QueryParser().parseQuery(sql, params, peer, graph.getLayout(peer));
+  }
+
+  /** Converts on all cores, and throws the failure of the first name in order. */
+  private static <A, B> SortedMap<String, B> convertValues(
+      SortedMap<String, A> values, BiFunction<String, A, B> converter) {
+    Map<String, CompletableFuture<B>> tasks = new TreeMap<>();
+    values.forEach(
+        (name, value) ->
+            tasks.put(name, CompletableFuture.supplyAsync(() -> converter.apply(name, value))));
+    SortedMap<String, B> converted = new TreeMap<>();
+    try {
+      tasks.forEach((name, task) -> converted.put(name, task.join()));
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return converted;
   }
 }

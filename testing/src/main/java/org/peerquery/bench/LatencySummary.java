@@ -6,7 +6,7 @@ import java.util.Locale;
 
 /** Exact nearest-rank percentiles of a set of durations. */
 public record LatencySummary(int count, double p50Ms, double p99Ms, double maxMs) {
-  static LatencySummary summarizeNanos(long[] nanos) {
+  public static LatencySummary summarizeNanos(long[] nanos) {
     long[] sorted = nanos.clone();
     Arrays.sort(sorted);
     return new LatencySummary(
@@ -24,7 +24,7 @@ public record LatencySummary(int count, double p50Ms, double p99Ms, double maxMs
     return sorted.length == 0 ? 0 : sorted[Math.ceilDiv(sorted.length * percent, 100) - 1] / 1e6;
   }
 
-  String formatPercentiles() {
+  public String formatPercentiles() {
     return String.format(Locale.ROOT, "p50 %.1f ms, p99 %.1f ms, max %.1f ms", p50Ms, p99Ms, maxMs);
   }
 }

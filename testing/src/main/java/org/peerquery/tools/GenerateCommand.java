@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.bench.QueryLine;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
 import org.peerquery.cluster.ClusterFile;
@@ -94,6 +95,12 @@ final class GenerateCommand extends ReportingCommand {
       description = "Write the peer.yaml files and the mappings, but no database.")
   private boolean noData;
 
+  @Option(
+      names = "--queries",
+      paramLabel = "N",
+      description = "Also write N queries of the mix to NETWORK/queries.jsonl.")
+  private int queryCount;
+
   @Override
   public Integer call() throws IOException {
     long databaseBytes = parseSize();
@@ -108,6 +115,9 @@ final class GenerateCommand extends ReportingCommand {
     List<Integer> peers = selectPeers(network.getPeerNames());
     NetworkWriter writer = new NetworkWriter(network, networkDirectory);
     writer.writeDefinitions();
+    if (queryCount > 0) {
+      QueryLine.writeFile(network, queryCount, networkDirectory.resolve(QueryLine.FILE_NAME));
+    }
     AtomicInteger writtenCount = new AtomicInteger();
     writer.writeDatabases(
         peers,

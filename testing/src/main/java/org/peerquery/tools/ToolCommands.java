@@ -8,6 +8,10 @@ public final class ToolCommands implements CommandProvider {
   @Override
   public List<Class<?>> listCommands() {
     return List.of(
-        GenerateCommand.class, HistoryCommand.class, BenchCommand.class, FdwBenchCommand.class);
+        GenerateCommand.class,
+        HistoryCommand.class,
+        BenchCommand.class,
+        EngineBenchCommand.class,
+        FdwBenchCommand.class);
   }
 }
