@@ -25,9 +25,6 @@ import org.peerquery.reference.CaseFile;
 
 /** Aggregates over quotients equal those over the stored integers, whatever an answer rounds. */
 final class RandomCountTest {
-  private static final String MAPPING =
-      "INSERT INTO %2$s.item (id, amount, flag) SELECT MAKE_KEY('item', id), amount, flag FROM %1$s.item";
-
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("count.seeds", 12));
   }
@@ -47,7 +44,10 @@ final class RandomCountTest {
     }
     TreeMap<String, String> mappings = new TreeMap<>();
     for (String link : List.of("ba", "ca", "cb")) {
-      mappings.put(link, MAPPING.formatted(link.charAt(0), link.charAt(1)));
+      mappings.put(
+          link,
+          "INSERT INTO %2$s.item (id, amount, flag) SELECT MAKE_KEY('item', id), amount, flag FROM %1$s.item"
+              .formatted(link.charAt(0), link.charAt(1)));
     }
     Map<Long, Long> countsByAmount =
         amounts.stream().collect(Collectors.groupingBy(amount -> amount, Collectors.counting()));
