@@ -18,6 +18,11 @@ public record PeerSubquery(String peer, Body body, List<MappingPath> paths) {
         long layoutFingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test);
   }
 
+  /** Returns one shortest path that leads to a goal. It is cheaper than {@link #paths}. */
+  public MappingPath getWitnessPath() {
+    return paths.getFirst();
+  }
+
   /** The first call can assemble and encode the goals, which takes far longer than screening. */
   public EncodedSubquery subquery() {
     return body.getEncoding();
