@@ -57,6 +57,22 @@ class ServerSpellingTest extends ServerEngineFixture {
   }
 
   @Test
+  void uniqueParentNeedsNoCheckAfterACommit() throws Exception {
+    String sql =
+        """
+        %s CREATE TABLE parent (code %2$s PRIMARY KEY); CREATE TABLE part (code %2$s, num INT, UNIQUE (num, code));
+        CREATE TABLE a (code %2$s, FOREIGN KEY (code) REFERENCES parent (code));
+        CREATE TABLE b (code %2$s, num INT, FOREIGN KEY (num, code) REFERENCES part (num, code))
+        """
+            .formatted(
+                isPostgres() ? "CREATE EXTENSION citext;" : "",
+                isPostgres() ? "citext" : "VARCHAR(9)");
+    assertThat(createCatalog("unique_parents", sql, "tables: all").getSchema().tables())
+        .hasSize(4)
+        .allMatch(table -> table.spellingChecks().isEmpty());
+  }
+
+  @Test
   void scanLooksUpEachRepeatedValueOnce() throws Exception {
     assumeFalse(engine == Engine.MARIADB, "MariaDB caches subqueries itself");
     BitSet columns = new BitSet();

@@ -34,7 +34,7 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.SqliteFixture;
-import org.peerquery.storage.catalog.RandomForeignKeys.Key;
+import org.peerquery.storage.catalog.RandomForeignKeys.ForeignKey;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
@@ -124,7 +124,7 @@ final class RandomForeignKeyTest {
       SubqueryEvaluator evaluator,
       Supplier<Layout> layouts)
       throws SQLException {
-    for (Key key : database.getKeys()) {
+    for (ForeignKey key : database.getKeys()) {
       List<String> expectedPairs = new ArrayList<>();
       for (String[] row : Jdbc.queryRows(connection, database.formatJoinSql(key))) {
         expectedPairs.add(row[0] + " " + row[1]);
@@ -149,7 +149,7 @@ final class RandomForeignKeyTest {
 
   /** Returns both ids and the code of each joined row, or null if a table is withheld. */
   private static @Nullable List<Row> readJoin(
-      SubqueryEvaluator evaluator, Supplier<Layout> layouts, Key key) {
+      SubqueryEvaluator evaluator, Supplier<Layout> layouts, ForeignKey key) {
     Layout layout = layouts.get();
     ColumnId child = layout.findColumn("t" + key.child(), "code");
     ColumnId parent = layout.findColumn("t" + key.parent(), "code");
@@ -192,7 +192,7 @@ final class RandomForeignKeyTest {
     List<String> problems = catalog.getSchema().omissions().problems();
     assertThat(problems).allMatch(problem -> problem.contains("is withheld"));
     boolean hasSeveralSpellings = false;
-    for (Key key : database.getKeys()) {
+    for (ForeignKey key : database.getKeys()) {
       Map<String, String> spellingsByChild = new HashMap<>();
       for (String[] row : Jdbc.queryRows(connection, database.formatJoinSql(key))) {
         hasSeveralSpellings |=

@@ -13,7 +13,7 @@ import org.peerquery.storage.DatabaseServer.Engine;
  */
 final class RandomForeignKeys {
   /** A composite key references {@code (code, num)}. */
-  record Key(int child, int parent, boolean isComposite, boolean isDeclared) {}
+  record ForeignKey(int child, int parent, boolean isComposite, boolean isDeclared) {}
 
   private record TableShape(String type, String constraint, boolean isReplaced) {}
 
@@ -31,7 +31,7 @@ final class RandomForeignKeys {
   private final @Nullable Engine engine;
   private final Random random;
   private final List<TableShape> tables = new ArrayList<>();
-  private final List<Key> keys = new ArrayList<>();
+  private final List<ForeignKey> keys = new ArrayList<>();
   private int rowCount;
 
   RandomForeignKeys(@Nullable Engine engine, int seed) {
@@ -69,7 +69,7 @@ final class RandomForeignKeys {
       int parent = random.nextInt(tables.size());
       String constraint = tables.get(parent).constraint();
       boolean isComposite = constraint.contains("num");
-      Key key = new Key(child, parent, isComposite, true);
+      ForeignKey key = new ForeignKey(child, parent, isComposite, true);
       if ((constraint.contains("code") || (constraint.equals("INDEX") && engine == Engine.MARIADB))
           && (engine == null || shape.type().equals(tables.get(parent).type()))
           && (isComposite || parent != child)
@@ -79,11 +79,11 @@ final class RandomForeignKeys {
     }
     int parent = random.nextInt(tables.size());
     if (parent != child && keys.stream().noneMatch(key -> key.child() == child)) {
-      keys.add(new Key(child, parent, false, false));
+      keys.add(new ForeignKey(child, parent, false, false));
     }
   }
 
-  List<Key> getKeys() {
+  List<ForeignKey> getKeys() {
     return keys;
   }
 
@@ -106,7 +106,7 @@ final class RandomForeignKeys {
       if (shape.constraint().contains("code")) {
         parts.add(shape.constraint());
       }
-      for (Key key : keys) {
+      for (ForeignKey key : keys) {
         if (key.child() == index && key.isDeclared()) {
           if (engine == null) {
             parts.add(formatConstraint(key));
@@ -124,7 +124,7 @@ final class RandomForeignKeys {
     return sql.toString();
   }
 
-  private String formatConstraint(Key key) {
+  private String formatConstraint(ForeignKey key) {
     String columns =
         key.isComposite()
             ? tables.get(key.parent()).constraint().replaceFirst(".*\\(", "(")
@@ -186,7 +186,7 @@ final class RandomForeignKeys {
   }
 
   /** Selects both ids and the parent's code. A foreign key compares as its parent does. */
-  String formatJoinSql(Key key) {
+  String formatJoinSql(ForeignKey key) {
     String parentType = tables.get(key.parent()).type();
     String cast =
         engine != Engine.POSTGRESQL
