@@ -53,11 +53,13 @@ One lookup with a join, through a live peer, with the final queries:
 | After a commit with one new spelling | 3.3 |
 | After a commit that respells all 40,000 children | 5.2 |
 
+With a second member on the same server, a query without a commit took 0.9 s, as if the check ran again. The cause was not examined.
+
 A new spelling is resolved three times: by the failing check, by the schema's build, and by the repeated subquery. Handing the first result on is untried.
 
 `RandomForeignKeyTest` compares the published join with the engine's, after each of three commits and in a snapshot. Reading the old rules for it showed three
 more shapes that lookups had been trusted with: two tables that reference each other, parents under `NOCASE` and `RTRIM`, and a `references` entry between two
-collations that MariaDB compares by conversion.
+collations that MariaDB compares by conversion. No seed failed: 1,500 on SQLite and 150 on each server with the first query, and 300 and 30 with the final ones.
 
 ## What remains
 
