@@ -1,7 +1,10 @@
 package org.peerquery.logic;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.EvaluationMeter;
 
@@ -62,6 +65,20 @@ public final class Terms {
         };
     meter.setHeldBytes(heldBytes);
     return holds;
+  }
+
+  public static Term replaceVariables(Term term, IntFunction<Term> replacements) {
+    if (term instanceof Term.Variable variable) {
+      return replacements.apply(variable.index());
+    }
+    if (!(term instanceof Term.Call call)) {
+      return term;
+    }
+    List<Term> arguments = new ArrayList<>(call.getArgumentCount());
+    for (int index = 0; index < call.getArgumentCount(); index++) {
+      arguments.add(replaceVariables(call.getArgument(index), replacements));
+    }
+    return new Term.Call(call.function(), arguments);
   }
 
   public static void visitVariables(Term term, IntConsumer visitor) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,21 +23,32 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.Subsumption;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.record.RecordBody;
+import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordPlan;
+import org.peerquery.record.RecordRequest;
+import org.peerquery.record.RecordSet;
+import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
 /**
  * Calls the evaluators directly, and passes selections and results through their wire format. It
- * also asserts that a subquery has no row where an exact summary would have excluded it.
+ * also asserts that a subquery has no row where an exact summary would have excluded it. Where a
+ * subquery can run on fetched records, it returns that result, which must equal the peer's own.
  */
 final class LocalDispatcher implements Dispatcher {
+  private static final int MAX_FETCHED_ROW_COUNT = 2_000;
+
   private final Map<String, ? extends SubqueryEvaluator> evaluators;
 
   /** For each failing peer, how many more requests it answers. */
   private final Map<String, Integer> remainingReplies = new ConcurrentHashMap<>();
 
+  private final Map<List<Object>, RecordSet> recordCache = new ConcurrentHashMap<>();
   private final AtomicLong nextTaskId = new AtomicLong();
 
   LocalDispatcher(Map<String, ? extends SubqueryEvaluator> evaluators) {
@@ -74,8 +86,62 @@ final class LocalDispatcher implements Dispatcher {
         assertNotExcluded(subquery, received, deadline);
       }
       results.add(SelectionCodec.decodeResult(SelectionCodec.encodeResult(result)));
+      SubqueryResult translated =
+          result.failure() == null ? translateRecords(subquery, received, deadline) : null;
+      if (translated != null) {
+        assertSameRows(subquery, received, translated, results.getLast());
+        results.set(results.size() - 1, translated.withStateId(result.stateId()));
+      }
     }
     return CompletableFuture.completedFuture(results);
+  }
+
+  /** Returns null if the subquery cannot run on fetched records. */
+  private SubqueryResult translateRecords(
+      PeerSubquery subquery, Selection selection, Deadline deadline) {
+    RecordPlan plan = selection.snapshot() == null ? RecordBody.findRecordPlan(subquery) : null;
+    List<RecordFetch> fetches =
+        plan == null ? null : plan.listFetches(selection.filters(), (_, _, _) -> false);
+    if (fetches == null) {
+      return null;
+    }
+    List<RecordSet> recordSets = new ArrayList<>();
+    for (RecordFetch fetch : fetches) {
+      List<Object> key = List.of(subquery.peer(), fetch.getKey());
+      RecordSet records = recordCache.get(key);
+      if (records == null || !fetch.isServedBy(records)) {
+        RecordRequest request = fetch.createRequest();
+        SubqueryResult fetched =
+            evaluateSubquery(
+                subquery.peer(),
+                subquery.peer(),
+                request.getSubquery(),
+                new Selection(request.getFilters(), null, MAX_FETCHED_ROW_COUNT, true),
+                deadline);
+        if (fetched.failure() != null) {
+          assertThat(fetched.failure()).isIn(UnreachedReason.ROW_LIMIT, UnreachedReason.TIMEOUT);
+          return null;
+        }
+        records = request.readRecords(fetched.rows());
+        recordCache.put(key, records);
+      }
+      recordSets.add(records);
+    }
+    return RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, deadline);
+  }
+
+  /** Pages that end early can differ, since each side may omit subsumed rows. */
+  private static void assertSameRows(
+      PeerSubquery subquery,
+      Selection selection,
+      SubqueryResult translated,
+      SubqueryResult expected) {
+    if (selection.page() == null && translated.failure() == null) {
+      assertThat(Subsumption.removeSubsumed(new HashSet<>(translated.rows())))
+          .as("the rows of peer %s from its records", subquery.peer())
+          .containsExactlyInAnyOrderElementsOf(
+              Subsumption.removeSubsumed(new HashSet<>(expected.rows())));
+    }
   }
 
   private void assertNotExcluded(PeerSubquery subquery, Selection selection, Deadline deadline) {

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite.term;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -98,18 +97,9 @@ public final class Variables {
   }
 
   public static Term renameTerm(Term term, IntUnaryOperator renaming) {
-    if (term instanceof Term.Variable variable) {
-      return getVariable(renaming.applyAsInt(variable.index()));
-    }
-    if (!(term instanceof Term.Call call)) {
-      return term;
-    }
-    List<Term> arguments = new ArrayList<>(call.arguments().size());
-    for (int index = 0; index < call.getArgumentCount(); index++) {
-      Term argument = call.getArgument(index);
-      arguments.add(renameTerm(argument, renaming));
-    }
-    return new Term.Call(call.function(), arguments);
+    return term instanceof Term.Variable variable
+        ? getVariable(renaming.applyAsInt(variable.index()))
+        : Terms.replaceVariables(term, index -> getVariable(renaming.applyAsInt(index)));
   }
 
   public static Constraint renameConstraint(Constraint constraint, IntUnaryOperator renaming) {

@@ -1,0 +1,252 @@
+package org.peerquery.record;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Prefixes;
+import org.peerquery.logic.Preimages;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.Term;
+import org.peerquery.logic.Terms;
+import org.peerquery.model.ValueFunction;
+
+/**
+ * Turns the filters of a request into a {@link Locator} for each goal. Any subset of the filters'
+ * consequences gives a right one. It takes the values, words and prefixes, and the ranges and codes
+ * only if there are none of those, so that a person's records also serve a search within a period.
+ * Used once.
+ */
+final class FetchPlanner {
+  /**
+   * A consequence of one filter for the row of one atom of a feature.
+   *
+   * @param source has the first column that {@code term} reads
+   */
+  private record Condition(
+      int feature, RecordFactor.SlotSource source, Term term, Domain domain, boolean isSelective) {
+    /** Returns a number that is equal for the conditions on one row. The anchor is shared. */
+    long getRowId() {
+      return source.atomIndex() == 0 ? 0 : (long) feature << Integer.SIZE | source.atomIndex();
+    }
+  }
+
+  /** What the filters imply for one feature. {@code conditions} is null if no tuple passes. */
+  private record Screening(int filterCount, @Nullable List<Condition> conditions) {}
+
+  private static final Screening UNFILTERED = new Screening(0, List.of());
+  private static final Comparator<Condition> CONDITION_ORDER =
+      Comparator.<Condition>comparingInt(condition -> condition.source().path().getId())
+          .thenComparingInt(condition -> condition.source().column());
+
+  private final RecordSchema schema;
+  private final List<RecordFeature> features;
+  private final List<Selection.Filter> filters;
+  private final OutputSources.SourceTest test;
+  private final @Nullable Screening[] screenings;
+  private final List<RecordFetch> fetches = new ArrayList<>(1);
+  private final Map<List<Integer>, RecordFetch> fetchesByFeatures = new HashMap<>();
+
+  FetchPlanner(
+      RecordSchema schema,
+      List<RecordFeature> features,
+      List<Selection.Filter> filters,
+      OutputSources.SourceTest test) {
+    this.schema = schema;
+    this.features = features;
+    this.filters = filters;
+    this.test = test;
+    screenings = new Screening[features.size()];
+  }
+
+  /** Returns null if the filters do not narrow the anchor rows of a goal. */
+  @Nullable List<RecordFetch> listFetches(List<int[]> goals) {
+    for (int[] goal : goals) {
+      List<Integer> filteredFeatures = listFilteredFeatures(goal);
+      if (filteredFeatures != null) {
+        RecordFetch fetch = fetchesByFeatures.computeIfAbsent(filteredFeatures, this::findFetch);
+        if (fetch == null) {
+          return null;
+        }
+        fetch.addGoal(goal, features);
+      }
+    }
+    return fetches;
+  }
+
+  /** Returns null if {@code goal} has no row that passes the filters. */
+  private @Nullable List<Integer> listFilteredFeatures(int[] goal) {
+    List<Integer> filtered = new ArrayList<>(2);
+    int filterCount = 0;
+    for (int feature : goal) {
+      Screening screening = getScreening(feature);
+      if (screening.conditions() == null) {
+        return null;
+      }
+      filterCount += screening.filterCount();
+      if (!screening.conditions().isEmpty()) {
+        filtered.add(feature);
+      }
+    }
+    return filterCount < filters.size() ? null : filtered;
+  }
+
+  private @Nullable RecordFetch findFetch(List<Integer> filteredFeatures) {
+    List<Condition> conditions = new ArrayList<>();
+    for (int feature : filteredFeatures) {
+      List<Condition> own = getScreening(feature).conditions();
+      conditions.addAll(own == null ? List.of() : own);
+    }
+    if (conditions.isEmpty()) {
+      return null;
+    }
+    if (conditions.size() > 1 && conditions.stream().anyMatch(Condition::isSelective)) {
+      conditions.removeIf(condition -> !condition.isSelective());
+    }
+    Locator locator =
+        createLocator(features.get(filteredFeatures.getFirst()).factor().getAnchor(), conditions);
+    for (RecordFetch fetch : fetches) {
+      if (fetch.getLocator().equals(locator)) {
+        return fetch;
+      }
+    }
+    fetches.add(new RecordFetch(schema, locator));
+    return fetches.getLast();
+  }
+
+  private static Locator createLocator(JoinPath anchor, List<Condition> conditions) {
+    conditions.sort(CONDITION_ORDER);
+    Map<Long, List<Condition>> conditionsByRow = new LinkedHashMap<>(2);
+    for (Condition condition : conditions) {
+      conditionsByRow.computeIfAbsent(condition.getRowId(), _ -> new ArrayList<>(2)).add(condition);
+    }
+    List<Locator.Branch> branches = new ArrayList<>(conditionsByRow.size());
+    List<Domain> domains = new ArrayList<>(conditions.size());
+    for (List<Condition> rowConditions : conditionsByRow.values()) {
+      List<Term> terms = new ArrayList<>(rowConditions.size());
+      for (Condition condition : rowConditions) {
+        terms.add(condition.term());
+        domains.add(condition.domain());
+      }
+      branches.add(new Locator.Branch(rowConditions.getFirst().source().path(), terms));
+    }
+    return new Locator(new Locator.Structure(anchor, branches), domains);
+  }
+
+  private Screening getScreening(int feature) {
+    Screening screening = screenings[feature];
+    if (screening == null) {
+      screening = screenFeature(feature);
+      screenings[feature] = screening;
+    }
+    return screening;
+  }
+
+  private Screening screenFeature(int feature) {
+    int filterCount = 0;
+    List<Condition> conditions = new ArrayList<>(0);
+    for (RecordFeature.Cell cell : features.get(feature).cells()) {
+      for (Selection.Filter filter : filters) {
+        if (filter.column() == cell.column()) {
+          filterCount++;
+          if (!addConditions(feature, cell, filter.domain(), conditions)) {
+            return new Screening(filterCount, null);
+          }
+        }
+      }
+    }
+    return filterCount == 0 ? UNFILTERED : new Screening(filterCount, conditions);
+  }
+
+  /** Returns false if no value of {@code cell} lies in {@code domain}. */
+  private boolean addConditions(
+      int feature, RecordFeature.Cell cell, Domain domain, List<Condition> conditions) {
+    RecordFactor factor = features.get(feature).factor();
+    Term term = cell.conversion().term();
+    Preimages preimages = test.findPreimages(term, cell.slots().length, domain);
+    boolean isCode = hasCodeList(term);
+    if (domain.isEmpty()
+        || preimages.isExcludedBy(
+            (argument, preimage) -> {
+              RecordFactor.SlotSource source = factor.findSlotSource(cell.slots()[argument]);
+              return preimage.isEmpty()
+                  || (source != null
+                      && !isCode
+                      && test.excludesDomain(
+                          source.path().getTableIndex(), source.column(), preimage));
+            })) {
+      return false;
+    }
+    int previousCount = conditions.size();
+    for (int argument = 0;
+        argument < cell.slots().length && preimages.words() == null;
+        argument++) {
+      Domain preimage = preimages.byVariable()[argument];
+      RecordFactor.SlotSource source = factor.findSlotSource(cell.slots()[argument]);
+      if (preimage != null && source != null) {
+        conditions.add(
+            new Condition(
+                feature,
+                source,
+                new Term.Variable(source.column()),
+                preimage,
+                !isCode && isSelective(preimage)));
+      }
+    }
+    if (conditions.size() == previousCount) {
+      addConvertedCondition(feature, cell, domain, conditions);
+    }
+    return true;
+  }
+
+  /** Lets the member test the converted value, if all its arguments are cells of one row. */
+  private void addConvertedCondition(
+      int feature, RecordFeature.Cell cell, Domain domain, List<Condition> conditions) {
+    List<RecordFactor.SlotSource> sources = new ArrayList<>();
+    for (int slot : cell.slots()) {
+      RecordFactor.SlotSource source = features.get(feature).factor().findSlotSource(slot);
+      if (source == null
+          || (!sources.isEmpty() && source.atomIndex() != sources.getFirst().atomIndex())) {
+        return;
+      }
+      sources.add(source);
+    }
+    if (!sources.isEmpty() && !domain.containsAll(Domain.VALUES)) {
+      conditions.add(
+          new Condition(
+              feature,
+              sources.getFirst(),
+              Terms.replaceVariables(
+                  cell.conversion().term(),
+                  argument -> new Term.Variable(sources.get(argument).column())),
+              domain,
+              !domain.listRequiredWords().isEmpty()));
+    }
+  }
+
+  private static boolean isSelective(Domain domain) {
+    if (!domain.listRequiredWords().isEmpty() || !domain.listRequiredLikes().isEmpty()) {
+      return true;
+    }
+    for (Interval interval : domain.intervals()) {
+      if (interval.isPoint()
+          ? interval.low() instanceof Boolean
+          : Prefixes.findPrefix(interval) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasCodeList(Term term) {
+    return term instanceof Term.Call call
+        && (call.function() instanceof ValueFunction.CodeList
+            || call.arguments().stream().anyMatch(FetchPlanner::hasCodeList));
+  }
+}

@@ -1,0 +1,75 @@
+package org.peerquery.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+
+/**
+ * A sequence of equijoins that leads from a record's anchor row to rows of {@code tableIndex}.
+ * {@link RecordSchema} interns it, so it is compared by identity. Immutable.
+ */
+final class JoinPath {
+  /** The equality of a column of the parent's row with one of this path's row. */
+  record ColumnPair(int parentColumn, int column) {}
+
+  /**
+   * The last join of a path.
+   *
+   * @param parent null for the anchor itself
+   * @param tests by column, the domain that the row's cell must lie in
+   */
+  record Step(
+      @Nullable JoinPath parent,
+      int tableIndex,
+      List<ColumnPair> equalities,
+      Map<Integer, Domain> tests) {}
+
+  private final int id;
+  private final Step step;
+
+  /** The steps from the anchor, without the anchor's own. */
+  private final List<Step> joins;
+
+  private final int anchorTable;
+
+  JoinPath(int id, Step step) {
+    this.id = id;
+    this.step = step;
+    JoinPath parent = step.parent();
+    List<Step> steps = new ArrayList<>();
+    if (parent != null) {
+      steps.addAll(parent.joins);
+      steps.add(step);
+    }
+    joins = List.copyOf(steps);
+    anchorTable = parent == null ? step.tableIndex() : parent.anchorTable;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  int getTableIndex() {
+    return step.tableIndex();
+  }
+
+  int getAnchorTable() {
+    return anchorTable;
+  }
+
+  List<Step> getJoins() {
+    return joins;
+  }
+
+  /** A path that visits a table twice can lead to other records, and so to many rows. */
+  boolean repeatsTable() {
+    return joins.stream()
+            .mapToInt(Step::tableIndex)
+            .filter(table -> table != anchorTable)
+            .distinct()
+            .count()
+        < joins.size();
+  }
+}

@@ -1,0 +1,19 @@
+package org.peerquery.record;
+
+import java.util.List;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Term;
+
+/**
+ * A condition on stored cells that selects a superset of the anchor rows with which a goal passes
+ * the filters of a request. It names no asker, result column or mapping.
+ *
+ * @param domains one for each term of the branches, in their order
+ */
+record Locator(Structure structure, List<Domain> domains) {
+  /** A locator without its values. Each branch needs one row that passes all its terms. */
+  record Structure(JoinPath anchor, List<Branch> branches) {}
+
+  /** Variable i of each of {@code terms} is column i of the row that {@code path} leads to. */
+  record Branch(JoinPath path, List<Term> terms) {}
+}

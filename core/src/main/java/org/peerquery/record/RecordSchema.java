@@ -1,0 +1,95 @@
+package org.peerquery.record;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.peerquery.model.Layout;
+
+/**
+ * Numbers the joins and columns that queries have read around the anchor rows of one layout. A
+ * <i>shape</i> is a bit set of those numbers, and says what a fetched record includes.
+ *
+ * <p>A fetch includes what earlier ones needed, so that its records also serve the queries of other
+ * askers. Thread-safe.
+ */
+public final class RecordSchema {
+  private static final int MAX_CACHED_REQUEST_COUNT = 32;
+
+  private record RequestKey(Locator.Structure locator, BitSet shape) {}
+
+  private final Layout layout;
+  private final long layoutFingerprint;
+
+  /** By table, the number of its first column. The paths' numbers follow those of all columns. */
+  private final int[] firstColumnIds;
+
+  private final Map<JoinPath.Step, JoinPath> pathsByStep = new HashMap<>();
+  private final List<JoinPath> paths = new ArrayList<>();
+  private final Map<Integer, BitSet> sharedShapes = new HashMap<>();
+  private final LinkedHashMap<RequestKey, RecordQuery> queries =
+      new LinkedHashMap<>(4, 0.75f, true);
+
+  public RecordSchema(Layout layout, long layoutFingerprint) {
+    this.layout = layout;
+    this.layoutFingerprint = layoutFingerprint;
+    firstColumnIds = new int[layout.tables().size() + 1];
+    for (int table = 0; table < layout.tables().size(); table++) {
+      firstColumnIds[table + 1] = firstColumnIds[table] + getColumnCount(table);
+    }
+  }
+
+  Layout getLayout() {
+    return layout;
+  }
+
+  long getLayoutFingerprint() {
+    return layoutFingerprint;
+  }
+
+  /** Counts the published columns and the record column that follows them. */
+  int getColumnCount(int tableIndex) {
+    return layout.tables().get(tableIndex).columns().size() + 1;
+  }
+
+  int getColumnId(int tableIndex, int column) {
+    return firstColumnIds[tableIndex] + column;
+  }
+
+  synchronized JoinPath internPath(JoinPath.Step step) {
+    return pathsByStep.computeIfAbsent(
+        step,
+        _ -> {
+          paths.add(new JoinPath(getFirstPathId() + paths.size(), step));
+          return paths.getLast();
+        });
+  }
+
+  /** Returns the query for the records of {@code locator}, with at least {@code neededShape}. */
+  synchronized RecordQuery createQuery(Locator.Structure locator, BitSet neededShape) {
+    BitSet shared =
+        sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
+    BitSet shape = (BitSet) neededShape.clone();
+    shape.or(shared);
+    List<JoinPath> shapePaths =
+        shape.stream()
+            .filter(id -> id >= getFirstPathId())
+            .mapToObj(id -> paths.get(id - getFirstPathId()))
+            .toList();
+    shared.or(shape);
+    shapePaths.stream().filter(JoinPath::repeatsTable).forEach(path -> shared.clear(path.getId()));
+    RecordQuery query =
+        queries.computeIfAbsent(
+            new RequestKey(locator, shape), _ -> new RecordQuery(this, locator, shape, shapePaths));
+    if (queries.size() > MAX_CACHED_REQUEST_COUNT) {
+      queries.pollFirstEntry();
+    }
+    return query;
+  }
+
+  private int getFirstPathId() {
+    return firstColumnIds[firstColumnIds.length - 1];
+  }
+}
