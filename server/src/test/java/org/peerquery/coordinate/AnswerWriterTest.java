@@ -75,7 +75,7 @@ final class AnswerWriterTest {
   }
 
   @Test
-  void bothFormsListEachDistinctPathOnce() throws IOException {
+  void bothFormsListAllPathsOfSourcesAndOneOfOtherPeers() throws IOException {
     for (int round = 0; round < 200; round++) {
       Scenario scenario = new Scenario(1 + random.nextInt(40), random.nextInt(200));
       for (boolean isCompact : List.of(false, true)) {
@@ -203,6 +203,7 @@ final class AnswerWriterTest {
   private final class Scenario {
     final Map<String, List<BrokenMapping>> mappingsByTarget = new HashMap<>();
     final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
+    final List<String> sources = new ArrayList<>();
     final QueryPlan plan;
     MappingGraph graph;
 
@@ -235,6 +236,9 @@ final class AnswerWriterTest {
       List<UnreachedReason> reasons = List.of(UnreachedReason.values());
       double unreachedShare = random.nextInt(3) / 2.0;
       for (String peer : Coverage.collectCoverage(plan).getPeers()) {
+        if (random.nextBoolean()) {
+          sources.add(peer);
+        }
         if (random.nextDouble() < unreachedShare) {
           unreached.put(peer, reasons.get(random.nextInt(reasons.size())));
         }
@@ -243,9 +247,16 @@ final class AnswerWriterTest {
 
     Map<String, Set<List<String>>> listExpectedPaths() {
       Map<String, Set<List<String>>> pathsByPeer = new HashMap<>();
+      Set<String> witnessedPeers = new HashSet<>();
       for (RootUse use : RootUse.listUses(plan)) {
         List<MappingPath> paths = new ArrayList<>();
-        use.plan().subqueries().forEach(subquery -> paths.addAll(subquery.paths()));
+        for (PeerSubquery subquery : use.plan().subqueries()) {
+          if (sources.contains(subquery.peer())) {
+            paths.addAll(subquery.paths());
+          } else if (witnessedPeers.add(subquery.peer())) {
+            paths.add(subquery.getWitnessPath());
+          }
+        }
         use.plan().unplanned().forEach(peer -> paths.add(peer.path()));
         for (MappingPath path : use.prefixPaths(paths)) {
           pathsByPeer
@@ -261,7 +272,7 @@ final class AnswerWriterTest {
       Answer answer =
           new Answer(
               List.of(ROW),
-              List.of(List.of(ASKER)),
+              List.of(sources),
               false,
               Coverage.collectCoverage(plan),
               unreached,

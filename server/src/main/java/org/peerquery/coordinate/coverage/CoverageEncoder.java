@@ -1,9 +1,10 @@
 package org.peerquery.coordinate.coverage;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.peerquery.execute.RootUse;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
@@ -13,8 +14,9 @@ import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
 
 /**
- * Merges the paths of a plan into the tree that {@link PathTree} decodes. It visits each {@link
- * MappingPath.Step} once, however many paths share it. Used once.
+ * Merges the paths of a plan into the tree that {@link PathTree} decodes: all paths of each source,
+ * and one of any other peer. It visits each {@link MappingPath.Step} once, however many paths share
+ * it. Used once.
  */
 public final class CoverageEncoder {
   private static final int ROOT = 0;
@@ -23,6 +25,8 @@ public final class CoverageEncoder {
   private static final int NO_CHILD = ROOT;
 
   private final NameIndex names;
+  private final Set<String> sources;
+  private final BitSet witnessedPeers = new BitSet();
 
   /** The nodes of the steps of one use, whose paths have one start. */
   private IdentityHashMap<MappingPath, Integer> nodesByStep = new IdentityHashMap<>();
@@ -35,13 +39,18 @@ public final class CoverageEncoder {
   private int[] firstChildren = new int[codes.length];
   private int[] nextSiblings = new int[codes.length];
 
-  private CoverageEncoder(NameIndex names) {
+  private CoverageEncoder(NameIndex names, Set<String> sources) {
     this.names = names;
+    this.sources = sources;
   }
 
   public static ServiceProto.Coverage encodeCoverage(
-      NameIndex names, String asker, QueryPlan plan, Map<String, UnreachedReason> unreached) {
-    CoverageEncoder encoder = new CoverageEncoder(names);
+      NameIndex names,
+      String asker,
+      QueryPlan plan,
+      Set<String> sources,
+      Map<String, UnreachedReason> unreached) {
+    CoverageEncoder encoder = new CoverageEncoder(names, sources);
     RootUse.listUses(plan).forEach(encoder::addUse);
     var coverage = names.createCoverage().setAsker(names.getPeerIndex(asker));
     encoder.writeNodes(coverage);
@@ -56,20 +65,30 @@ public final class CoverageEncoder {
   private void addUse(RootUse use) {
     nodesByStep = new IdentityHashMap<>(0);
     int start = findNode(ROOT, use.prefix());
-    nodesByStep = new IdentityHashMap<>(4 * use.plan().subqueries().size());
+    nodesByStep = new IdentityHashMap<>(2 * use.plan().subqueries().size());
     for (PeerSubquery subquery : use.plan().subqueries()) {
-      addPaths(start, subquery.paths());
+      if (sources.contains(subquery.peer())) {
+        subquery.paths().forEach(path -> addPath(start, path));
+      } else if (markWitnessed(subquery.peer())) {
+        addPath(start, subquery.getWitnessPath());
+      }
     }
     for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
-      addPaths(start, List.of(peer.path()));
+      addPath(start, peer.path());
     }
   }
 
-  private void addPaths(int start, List<MappingPath> paths) {
-    for (int index = 0; index < paths.size(); index++) {
-      int node = findNode(start, paths.get(index));
-      codes[node] |= PathTree.IS_LISTED;
-    }
+  /** Returns false if an earlier use has given {@code peer} its path. */
+  private boolean markWitnessed(String peer) {
+    int peerIndex = names.getPeerIndex(peer);
+    boolean isFirst = !witnessedPeers.get(peerIndex);
+    witnessedPeers.set(peerIndex);
+    return isFirst;
+  }
+
+  private void addPath(int start, MappingPath path) {
+    int node = findNode(start, path);
+    codes[node] |= PathTree.IS_LISTED;
   }
 
   /**
