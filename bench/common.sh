@@ -4,17 +4,25 @@ peerquery=$root/bin/peerquery
 size=${SIZE:-10MB}
 profile=${PROFILE:-hard}
 function_share=${FUNCTION_SHARE:-}
+record_count=${RECORDS:-1200}
+query_count=${QUERIES:-300000}
 base_port=${BASE_PORT:-14000}
 work_directory=${WORK_DIRECTORY:-$root/target/bench}
 
 # Sets network_directory and state_directory. A network is generated once and kept for later runs,
-# under a name with the format version of generated.json.
+# under a name with the version of its format.
 start_cluster() {
-  local peer_count=$1 seed=$2 start_seconds
-  network_directory=$work_directory/network-v3-$profile-$peer_count-$seed-$size-${function_share:-default}
+  local peer_count=$1 seed=$2 start_seconds generator
+  if [ "$profile" = irregular ]; then
+    network_directory=$work_directory/network-v1-irregular-$peer_count-$seed-$record_count-$query_count
+    generator=(python3 -B "$root/bench/irregular/generate.py" --records "$record_count" --queries "$query_count")
+  else
+    network_directory=$work_directory/network-v3-$profile-$peer_count-$seed-$size-${function_share:-default}
+    generator=("$peerquery" generate --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"})
+  fi
   if [ ! -d "$network_directory" ]; then
-    "$peerquery" generate "$network_directory.partial" --peers "$peer_count" --seed "$seed" \
-      --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"} >/dev/null
+    rm -rf "$network_directory.partial"
+    "${generator[@]}" "$network_directory.partial" --peers "$peer_count" --seed "$seed" >/dev/null
     mv "$network_directory.partial" "$network_directory"
   fi
   state_directory=$(mktemp -d "$work_directory/state-XXXXXX")

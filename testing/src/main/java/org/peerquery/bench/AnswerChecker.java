@@ -1,10 +1,11 @@
 package org.peerquery.bench;
 
+import static org.peerquery.bench.FormChecker.reportWrong;
+
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -22,21 +23,16 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
    * @param wasDown accepts the peers that were down during the query or the 2 s before it
    */
   Verdict checkAnswer(long minVersion, IntPredicate wasDown) {
-    if (answer.version() < minVersion) {
-      return Verdict.createWrong("stale version", answer.version() + " is below " + minVersion);
-    }
+    FormChecker form = new FormChecker(answer, peerNames);
     boolean complete = answer.unreached().isEmpty();
-    if (!answer.status().equals(complete ? "complete" : "partial")) {
-      return Verdict.createWrong("status contradicts coverage", answer.status());
-    }
-    return checkColumns()
-        .or(this::checkCoverage)
+    return form.checkForm(minVersion, expected.query().listColumnNames())
+        .or(this::checkExclusions)
         .or(
             () ->
                 expected.query().grouping() == null
                     ? checkRows(complete)
                     : new CountChecker(answer, expected).checkCounts())
-        .orElseGet(() -> complete ? Verdict.COMPLETE : classifyPartial(wasDown));
+        .orElseGet(() -> form.classifyAnswer(wasDown));
   }
 
   private Optional<Verdict> checkRows(boolean complete) {
@@ -46,33 +42,12 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
         .or(() -> checkSources(derivations));
   }
 
-  private Optional<Verdict> checkColumns() {
-    List<String> columns = expected.query().listColumnNames();
-    boolean matches =
-        answer.columns().equals(columns)
-            && answer.rows().stream().allMatch(row -> row.size() == columns.size())
-            && answer.sources().size() == answer.rows().size();
-    return matches
-        ? Optional.empty()
-        : reportWrong("wrong columns or array lengths", answer.columns());
-  }
-
-  /** Every member is covered, unreached or excluded, and only one of these. */
-  private Optional<Verdict> checkCoverage() {
-    for (int peer = 0; peer < peerNames.size(); peer++) {
-      int listingCount = answer.listingCounts().get(peer);
-      if (listingCount != 1) {
-        return reportWrong(
-            listingCount == 0 ? "peer missing from coverage" : "peer listed more than once",
-            peerNames.get(peer));
-      }
-      if (expected.requiredPeers().get(peer)
-          && !answer.covered().get(peer)
-          && !answer.unreached().containsKey(peer)) {
-        return reportWrong("excluded peer can contribute a row", peerNames.get(peer));
-      }
-    }
-    return Optional.empty();
+  private Optional<Verdict> checkExclusions() {
+    return expected.requiredPeers().stream()
+        .filter(peer -> !answer.isListed(peer))
+        .mapToObj(
+            peer -> Verdict.createWrong("excluded peer can contribute a row", peerNames.get(peer)))
+        .findFirst();
   }
 
   private Optional<Verdict> checkOrder() {
@@ -123,12 +98,10 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
 
   /** The sources of a row must suffice to derive it, and must not be excluded. */
   private Optional<Verdict> checkSources(RowIndex<Derivation> derivations) {
-    BitSet listedPeers = (BitSet) answer.covered().clone();
-    answer.unreached().keySet().forEach(listedPeers::set);
     for (int index = 0; index < answer.rows().size(); index++) {
       Row row = answer.rows().get(index);
       BitSet sources = answer.sources().get(index);
-      if (!sources.stream().allMatch(listedPeers::get)
+      if (!sources.stream().allMatch(answer::isListed)
           || !derivations.hasSubsuming(
               row,
               derivation ->
@@ -139,21 +112,5 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
       }
     }
     return Optional.empty();
-  }
-
-  private Verdict classifyPartial(IntPredicate wasDown) {
-    for (Map.Entry<Integer, String> entry : answer.unreached().entrySet()) {
-      if (!wasDown.test(entry.getKey())) {
-        return new Verdict(
-            Outcome.UNEXPLAINED_PARTIAL,
-            entry.getValue(),
-            peerNames.get(entry.getKey()) + " was up; " + answer.unreached().size() + " unreached");
-      }
-    }
-    return Verdict.PARTIAL;
-  }
-
-  private static Optional<Verdict> reportWrong(String reason, Object detail) {
-    return Optional.of(Verdict.createWrong(reason, detail));
   }
 }

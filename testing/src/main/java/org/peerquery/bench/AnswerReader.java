@@ -5,20 +5,23 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.generate.GeneratedNetwork;
-import org.peerquery.generate.MappingSpec;
+import org.peerquery.bench.Topology.Link;
 import org.peerquery.model.Row;
+import org.peerquery.model.Values;
 
 /**
  * Parses an answer as a stream. Coverage is most of its bytes, so each path is checked on the way
@@ -29,19 +32,39 @@ final class AnswerReader {
 
   private final JsonFactory jsonFactory = new JsonFactory();
   private final Map<String, Integer> peerIndexes = new HashMap<>();
-  private final Map<String, MappingSpec> mappings = new HashMap<>();
+  private final Map<String, Link> mappings = new HashMap<>();
 
-  AnswerReader(GeneratedNetwork network) {
-    for (String peer : network.getPeerNames()) {
+  AnswerReader(Topology topology) {
+    for (String peer : topology.peerNames()) {
       peerIndexes.put(peer, peerIndexes.size());
     }
-    for (MappingSpec mapping : network.getMappings()) {
+    for (Link mapping : topology.mappings()) {
       mappings.put(mapping.name(), mapping);
     }
   }
 
   /** Throws if {@code body} is no well-formed answer to a query at {@code asker}. */
   ReceivedAnswer readAnswer(byte[] body, int asker) throws IOException {
+    return readAnswer(body, asker, null);
+  }
+
+  /** Returns the names of the mappings on each peer's paths in a well-formed {@code body}. */
+  Map<Integer, Set<String>> readPathMappings(byte[] body, int asker) {
+    Map<Integer, Set<String>> names = new HashMap<>();
+    try {
+      readAnswer(
+          body,
+          asker,
+          (peer, mapping) -> names.computeIfAbsent(peer, _ -> new HashSet<>()).add(mapping.name()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return names;
+  }
+
+  /** {@code pathListener} receives each mapping of each path, with the peer that lists the path. */
+  private ReceivedAnswer readAnswer(
+      byte[] body, int asker, @Nullable BiConsumer<Integer, Link> pathListener) throws IOException {
     String status = "";
     long version = -1;
     long dataVersion = -1;
@@ -51,7 +74,7 @@ final class AnswerReader {
     BitSet covered = new BitSet();
     Map<Integer, String> unreached = new TreeMap<>();
     int[] listingCounts = new int[peerIndexes.size()];
-    CompactPaths compactPaths = new CompactPaths();
+    CompactPaths compactPaths = new CompactPaths(pathListener);
     try (JsonParser parser = jsonFactory.createParser(body)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
@@ -106,7 +129,9 @@ final class AnswerReader {
           switch (parser.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_STRING -> parser.getText();
-            case VALUE_NUMBER_INT -> parser.getLongValue();
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+                Values.normalizeNumber(parser.getDecimalValue());
+            case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             default -> throw new JsonParseException(parser, "unexpected cell " + parser.getText());
           });
     }
@@ -149,7 +174,7 @@ final class AnswerReader {
               origin =
                   parser.nextToken() == JsonToken.VALUE_NUMBER_INT
                       ? compactPaths.readNumbers(parser, peer)
-                      : readCommonOrigin(parser, asker);
+                      : readCommonOrigin(parser, asker, compactPaths.pathListener);
           default -> parser.skipChildren();
         }
       }
@@ -176,12 +201,19 @@ final class AnswerReader {
     }
   }
 
-  private int readCommonOrigin(JsonParser parser, int asker) throws IOException {
+  private int readCommonOrigin(
+      JsonParser parser, int asker, @Nullable BiConsumer<Integer, Link> pathListener)
+      throws IOException {
     int origin = NO_PEER;
     for (; parser.currentToken() == JsonToken.START_ARRAY; parser.nextToken()) {
       int peer = asker;
+      List<Link> path = new ArrayList<>();
       while (hasNextElement(parser)) {
-        peer = followMapping(parser, peer, readMapping(parser));
+        path.add(readMapping(parser));
+        peer = followMapping(parser, peer, path.getLast());
+      }
+      for (int index = 0; pathListener != null && index < path.size(); index++) {
+        pathListener.accept(peer, path.get(index));
       }
       if (origin != NO_PEER && origin != peer) {
         throw new JsonParseException(
@@ -192,16 +224,15 @@ final class AnswerReader {
     return origin;
   }
 
-  private MappingSpec readMapping(JsonParser parser) throws IOException {
-    MappingSpec mapping = mappings.get(parser.getText());
+  private Link readMapping(JsonParser parser) throws IOException {
+    Link mapping = mappings.get(parser.getText());
     if (mapping == null) {
       throw new JsonParseException(parser, "unknown mapping " + parser.getText());
     }
     return mapping;
   }
 
-  private static int followMapping(JsonParser parser, int peer, MappingSpec mapping)
-      throws IOException {
+  private static int followMapping(JsonParser parser, int peer, Link mapping) throws IOException {
     if (mapping.target() != peer) {
       throw new JsonParseException(
           parser, "mapping " + mapping.name() + " does not continue its path");
@@ -211,12 +242,17 @@ final class AnswerReader {
 
   /** The paths of the compact form, which are checked once {@code path_tree} has been read. */
   private final class CompactPaths {
-    private final List<MappingSpec> namedMappings = new ArrayList<>();
+    private final @Nullable BiConsumer<Integer, Link> pathListener;
+    private final List<Link> namedMappings = new ArrayList<>();
     private final IntStream.Builder parents = IntStream.builder();
     private final IntStream.Builder nameIndexes = IntStream.builder();
 
     /** Pairs of a path's number and the peer that lists it. */
     private final IntStream.Builder listings = IntStream.builder();
+
+    CompactPaths(@Nullable BiConsumer<Integer, Link> pathListener) {
+      this.pathListener = pathListener;
+    }
 
     /** Reads from the current number to the end of its array, and returns {@code peer}. */
     int readNumbers(JsonParser parser, int peer) throws IOException {
@@ -256,6 +292,11 @@ final class AnswerReader {
           if (origins[pairs[index]] != pairs[index + 1]) {
             throw new JsonParseException(
                 parser, "path " + pairs[index] + " does not end at its peer");
+          }
+          for (int number = pairs[index];
+              pathListener != null && number > 0;
+              number = parentNumbers[number - 1]) {
+            pathListener.accept(pairs[index + 1], namedMappings.get(indexes[number - 1]));
           }
         }
       } catch (IndexOutOfBoundsException e) {

@@ -7,8 +7,11 @@ import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Report.Event;
 import org.peerquery.bench.Scenario.Fault;
-import org.peerquery.generate.AnswerOracle;
 import org.peerquery.generate.GeneratedNetwork;
+import org.peerquery.generate.NetworkSpec;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -32,14 +35,17 @@ public final class Benchmark {
   static final Duration ROLE_FAULT_OFFSET = Duration.ofSeconds(5);
 
   private final ClusterUnderTest cluster;
+  private final Traffic traffic;
   private final LoadProfile profile;
   private final Scenario scenario;
   private final Random random;
   private final List<CompletableFuture<?>> tasks = new CopyOnWriteArrayList<>();
   private final List<Event> events = new CopyOnWriteArrayList<>();
 
-  private Benchmark(ClusterUnderTest cluster, LoadProfile profile, Scenario scenario) {
+  private Benchmark(
+      ClusterUnderTest cluster, Traffic traffic, LoadProfile profile, Scenario scenario) {
     this.cluster = cluster;
+    this.traffic = traffic;
     this.profile = profile;
     this.scenario = scenario;
     random = new Random(profile.seed() + 1);
@@ -52,30 +58,53 @@ public final class Benchmark {
    * @param sampleOutput receives one line for each query, after the load has ended
    */
   public static Report runBenchmark(
-      GeneratedNetwork network,
+      Path networkDirectory,
       Path stateDirectory,
       LoadProfile profile,
       Scenario scenario,
       @Nullable Writer sampleOutput)
       throws IOException {
-    try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
+    Traffic traffic =
+        NetworkSpec.hasManifest(networkDirectory)
+            ? new GeneratedTraffic(
+                new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory)),
+                profile.seed(),
+                scenario)
+            : new FileTraffic(networkDirectory, profile.seed(), scenario);
+    if (scenario.onlyKind() != null && !traffic.listKinds().contains(scenario.onlyKind())) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--kind must be one of "
+              + traffic.listKinds()
+              + ", but is '"
+              + scenario.onlyKind()
+              + "'");
+    }
+    if (!traffic.hasWrites() && Objects.requireNonNullElse(scenario.writesPerSecond(), 0.0) > 0) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--writes needs a file writes.jsonl in " + networkDirectory);
+    }
+    try (ClusterUnderTest cluster = new ClusterUnderTest(traffic.getTopology(), stateDirectory)) {
       if (!cluster.isLocal()
           && (scenario.roleFault() != null
               || scenario.downShare() + scenario.lateShare() > 0
-              || computeWriteRate(cluster, scenario) > 0)) {
+              || computeWriteRate(cluster, traffic, scenario) > 0)) {
         throw new PeerQueryException(
             ErrorCode.INVALID_CONFIGURATION,
             "--role-fault, --down-share, --late-share and --writes need a cluster whose peers all run on this machine");
       }
       scenario.externalOutages().forEach(outage -> cluster.findPeers(outage.peerOrHost()));
-      return new Benchmark(cluster, profile, scenario).runLoad(sampleOutput);
+      return new Benchmark(cluster, traffic, profile, scenario).runLoad(sampleOutput);
     }
   }
 
   /** By default, each local member commits once a minute. */
-  private static double computeWriteRate(ClusterUnderTest cluster, Scenario scenario) {
+  private static double computeWriteRate(
+      ClusterUnderTest cluster, Traffic traffic, Scenario scenario) {
     return Objects.requireNonNullElse(
-        scenario.writesPerSecond(), cluster.isLocal() ? cluster.getPeers().size() / 60.0 : 0);
+        scenario.writesPerSecond(),
+        cluster.isLocal() && traffic.hasWrites() ? cluster.getPeers().size() / 60.0 : 0);
   }
 
   private Report runLoad(@Nullable Writer sampleOutput) throws IOException {
@@ -85,13 +114,14 @@ public final class Benchmark {
     List<Integer> weakPeers = drawPeers(downCount + countPeers(scenario.lateShare()));
     List<Integer> downPeers = weakPeers.subList(0, downCount);
     List<Integer> latePeers = weakPeers.subList(downCount, weakPeers.size());
-    List<AnswerOracle.Edit> edits = editor.drawEdits(editOffsets.size(), downPeers, random);
-    PublishLoad publishes = new PublishLoad(cluster, profile.seed() + 4);
+    List<Traffic.Edit> edits = traffic.drawEdits(editOffsets.size(), downPeers, random);
+    PublishLoad publishes = new PublishLoad(cluster, traffic, profile.seed() + 4);
     publishes.removeAccessions();
     LatePeers delays = new LatePeers(cluster, scenario.lateDelay());
     UsageMeter meter = new UsageMeter(cluster);
     try (QueryRunner runner =
-        new QueryRunner(cluster, editor.getHistory(), publishes.getHistory(), profile, scenario)) {
+        new QueryRunner(
+            cluster, traffic, editor.getHistory(), publishes.getHistory(), profile, scenario)) {
       FaultInjector faults = new FaultInjector(cluster, meter, runner::abandonPeer);
       Runnable restoreCluster =
           () -> {
@@ -116,7 +146,8 @@ public final class Benchmark {
         }
         scenario.externalOutages().forEach(outage -> scheduleExternalOutage(loop, outage, runner));
         WriteLoad writes =
-            new WriteLoad(cluster, computeWriteRate(cluster, scenario), profile.seed() + 2);
+            new WriteLoad(
+                cluster, traffic, computeWriteRate(cluster, traffic, scenario), profile.seed() + 2);
         CompletableFuture<LatencySummary> commitLatency =
             CompletableFuture.supplyAsync(() -> writes.runWrites(loop), Thread.ofVirtual()::start);
         CompletableFuture<LatencySummary> publishLatency =
@@ -129,24 +160,40 @@ public final class Benchmark {
         meter.stopMeasurement();
         tasks.forEach(CompletableFuture::join);
         UsageMeter.Usage usage = meter.collectUsage(loop.getEndNanos());
+        RowAudit.Result audit = traffic.auditAnswers();
+        if (audit != null) {
+          result = applyViolations(result, audit.violations(), loop.getMeasurementStartNanos());
+        }
         if (sampleOutput != null) {
           SampleWriter.writeSamples(
               result.samples(), loop.getMeasurementStartNanos(), sampleOutput);
         }
         return Report.createReport(
-            cluster.getPeers().size(),
+            traffic,
             profile,
             scenario,
             result,
             usage,
             events,
             commitLatency.join(),
-            publishLatency.join());
+            publishLatency.join(),
+            audit == null ? null : audit.summary());
       } finally {
         restoreCluster.run();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
       }
     }
+  }
+
+  private OpenLoop.Result applyViolations(
+      OpenLoop.Result result, Map<Long, Verdict> violations, long measurementStartNanos) {
+    List<Sample> samples = new ArrayList<>();
+    for (Sample sample : result.samples()) {
+      Verdict violation = violations.get(measurementStartNanos + sample.offsetNanos());
+      samples.add(
+          violation == null ? sample : sample.markWrong(violation, profile.timeout().toNanos()));
+    }
+    return new OpenLoop.Result(samples, result.lag());
   }
 
   /** Rounds up, so that a small cluster has a weak peer too. */
@@ -185,7 +232,7 @@ public final class Benchmark {
   private void scheduleEdits(
       OpenLoop loop,
       List<Long> offsets,
-      List<AnswerOracle.Edit> edits,
+      List<Traffic.Edit> edits,
       MappingEditor editor,
       QueryRunner runner) {
     // One task, because each edit was drawn for the graph that the earlier ones leave.
@@ -197,7 +244,7 @@ public final class Benchmark {
             OpenLoop.waitUntil(loop.getMeasurementStartNanos() + offsets.get(index));
             long startNanos = System.nanoTime();
             editor.saveEdit(edits.get(index).mapping());
-            runner.requestQuery(edits.get(index).affectedQuery());
+            Optional.ofNullable(edits.get(index).affectedQuery()).ifPresent(runner::requestQuery);
             recordEvent(loop, startNanos, "edit " + edits.get(index).mapping().name());
           }
         });

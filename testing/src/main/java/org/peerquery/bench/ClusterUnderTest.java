@@ -18,12 +18,11 @@ import org.peerquery.client.PeerClient;
 import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.PeerProcesses;
-import org.peerquery.generate.GeneratedNetwork;
-import org.peerquery.generate.NetworkWriter;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.config.PeerConfig;
 
-/** A running cluster of a generated network, addressed by the generator's peer indexes. */
+/** A running cluster, addressed by the peer indexes of its {@link Topology}. */
 final class ClusterUnderTest implements AutoCloseable {
   static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -36,7 +35,7 @@ final class ClusterUnderTest implements AutoCloseable {
     long sendRequest(int attempt) throws IOException;
   }
 
-  private final GeneratedNetwork network;
+  private final Topology topology;
   private final Path networkDirectory;
   private final Cluster processes;
   private final List<ClusterFile.Peer> peers;
@@ -44,12 +43,12 @@ final class ClusterUnderTest implements AutoCloseable {
   private final PeerClient client;
   private final OutageLog outages = new OutageLog();
 
-  ClusterUnderTest(GeneratedNetwork network, Path stateDirectory) throws IOException {
-    this.network = network;
+  ClusterUnderTest(Topology topology, Path stateDirectory) throws IOException {
+    this.topology = topology;
 
     ClusterFile file = ClusterFile.readFile(stateDirectory);
     networkDirectory = Path.of(file.network());
-    peers = new CopyOnWriteArrayList<>(network.getPeerNames().stream().map(file::getPeer).toList());
+    peers = new CopyOnWriteArrayList<>(topology.peerNames().stream().map(file::getPeer).toList());
     caFile =
         peers.stream().anyMatch(peer -> peer.url().startsWith("https:"))
             ? stateDirectory.resolve(Path.of(file.caFile()).getFileName())
@@ -58,8 +57,8 @@ final class ClusterUnderTest implements AutoCloseable {
     processes = new Cluster(stateDirectory, _ -> {});
   }
 
-  GeneratedNetwork getNetwork() {
-    return network;
+  Topology getTopology() {
+    return topology;
   }
 
   List<ClusterFile.Peer> getPeers() {
@@ -72,7 +71,12 @@ final class ClusterUnderTest implements AutoCloseable {
    * changed rows.
    */
   int commitStatements(int peer, List<String> statements) {
-    Path file = new NetworkWriter(network, networkDirectory).getDatabaseFile(peer);
+    if (statements.isEmpty()) {
+      return 0;
+    }
+    Path file =
+        networkDirectory.resolve(
+            Path.of("peers", peers.get(peer).name(), PeerConfig.DEFAULT_DATABASE));
     try (Connection connection =
             DriverManager.getConnection(
                 "jdbc:sqlite:" + file.toUri() + "?mode=rw&busy_timeout=" + LOCK_TIMEOUT_MILLIS);
@@ -116,7 +120,7 @@ final class ClusterUnderTest implements AutoCloseable {
         .path("snapshots")
         .findValuesAsText("peer")
         .stream()
-        .map(network.getPeerNames()::indexOf)
+        .map(topology.peerNames()::indexOf)
         .toList();
   }
 

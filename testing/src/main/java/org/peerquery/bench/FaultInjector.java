@@ -68,10 +68,7 @@ final class FaultInjector {
   Map<Integer, String> findRolePeers() {
     Map<Integer, String> peers = new LinkedHashMap<>();
     peers.put(findLeader(), "registry leader");
-    peers.merge(
-        cluster.getNetwork().listPeersByLinkCount().getFirst(),
-        "hub",
-        (leader, hub) -> leader + " and " + hub);
+    peers.merge(cluster.getTopology().largestHub(), "hub", (leader, hub) -> leader + " and " + hub);
     cluster.listLivePeers(ClusterFile.Peer::relay).stream()
         .filter(peer -> !peers.containsKey(peer))
         .findFirst()
@@ -84,7 +81,7 @@ final class FaultInjector {
       try {
         String name =
             cluster.getAdminClient(voter).getJson("/v1/status").findPath("leader").asText();
-        int leader = cluster.getNetwork().getPeerNames().indexOf(name);
+        int leader = cluster.getTopology().peerNames().indexOf(name);
         if (leader >= 0) {
           return leader;
         }

@@ -115,7 +115,7 @@ public final class FdwBenchmark {
                 ? Verdict.COMPLETE
                 : Verdict.createWrong("wrong rows", query);
     return new Sample(
-        query.kind(),
+        Report.formatName(query.kind()),
         false,
         scheduledNanos - loop.getMeasurementStartNanos(),
         loop.computeLatencyNanos(scheduledNanos, finishedNanos, verdict),

@@ -2,15 +2,10 @@ package org.peerquery.bench;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import org.peerquery.client.PeerClient;
-import org.peerquery.generate.AnswerOracle;
-import org.peerquery.generate.GeneratedNetwork;
-import org.peerquery.generate.MappingSpec;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -19,7 +14,7 @@ import org.peerquery.model.PeerQueryException;
  */
 final class MappingEditor {
   private final ClusterUnderTest cluster;
-  private final GeneratedNetwork network;
+  private final List<Topology.Link> mappings;
   private final VersionHistory history;
   private final Set<String> editedNames = new HashSet<>();
   private boolean restored;
@@ -29,20 +24,20 @@ final class MappingEditor {
    */
   MappingEditor(ClusterUnderTest cluster) throws IOException {
     this.cluster = cluster;
-    network = cluster.getNetwork();
+    mappings = cluster.getTopology().mappings();
     PeerClient voter = cluster.getVoterClient();
     var listing = voter.getJson("/v1/network");
     long version = listing.path("version").asLong();
-    if (listing.path("mappings").size() != network.getMappings().size()) {
+    if (listing.path("mappings").size() != mappings.size()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           "the cluster has "
               + listing.path("mappings").size()
               + " mappings, but the generated network has "
-              + network.getMappings().size()
+              + mappings.size()
               + "; start the cluster with a new --state directory");
     }
-    network.getMappings().parallelStream()
+    mappings.parallelStream()
         .filter(mapping -> !isSaved(voter, mapping, version))
         .findAny()
         .ifPresent(
@@ -53,35 +48,21 @@ final class MappingEditor {
                       + mapping.name()
                       + "' differs from the generated one; restore it with 'peerquery mapping put', or start the cluster with a new --state directory");
             });
-    history = new VersionHistory(version, new AnswerOracle(network));
+    history = new VersionHistory(version);
   }
 
   VersionHistory getHistory() {
     return history;
   }
 
-  /**
-   * Draws {@code count} edits ahead of the run, because the search costs CPU. None has its target
-   * among {@code downPeers}.
-   */
-  List<AnswerOracle.Edit> drawEdits(long count, List<Integer> downPeers, Random random) {
-    List<AnswerOracle.Edit> edits = new ArrayList<>();
-    AnswerOracle oracle = new AnswerOracle(network);
-    while (edits.size() < count) {
-      edits.add(oracle.drawEdit(random, target -> !downPeers.contains(target)));
-      oracle = oracle.applyEdit(edits.getLast().mapping());
-    }
-    return edits;
-  }
-
-  synchronized void saveEdit(MappingSpec mapping) {
+  synchronized void saveEdit(Topology.Link mapping) {
     if (restored) {
       return;
     }
     editedNames.add(mapping.name());
     history.beginEdit();
     try {
-      history.acknowledgeEdit(putMapping(mapping), mapping);
+      history.acknowledgeEdit(putMapping(mapping));
     } catch (RuntimeException exception) {
       history.failEdit(exception);
       throw exception;
@@ -90,7 +71,7 @@ final class MappingEditor {
 
   synchronized void restoreMappings() {
     restored = true;
-    for (MappingSpec mapping : network.getMappings()) {
+    for (Topology.Link mapping : mappings) {
       if (editedNames.remove(mapping.name())) {
         putMapping(mapping);
       }
@@ -98,16 +79,12 @@ final class MappingEditor {
   }
 
   /** Returns the first version that has {@code mapping}. */
-  private long putMapping(MappingSpec mapping) {
+  private long putMapping(Topology.Link mapping) {
     PeerClient target = cluster.getAdminClient(mapping.target());
     return ClusterUnderTest.retryChange(
         "save mapping '" + mapping.name() + "'",
         attempt -> {
-          long version =
-              target
-                  .putMapping(mapping.name(), network.formatMapping(mapping))
-                  .path("version")
-                  .asLong();
+          long version = target.putMapping(mapping.name(), mapping.sql()).path("version").asLong();
           // An attempt whose outcome was unknown may have saved the mapping in an earlier version.
           while (attempt > 0
               && version - 1 > history.getAcknowledgedVersion()
@@ -118,11 +95,11 @@ final class MappingEditor {
         });
   }
 
-  private boolean isSaved(PeerClient client, MappingSpec mapping, long version) {
+  private boolean isSaved(PeerClient client, Topology.Link mapping, long version) {
     try {
       return client
           .requestText("GET", "/v1/mappings/" + mapping.name() + "?version=" + version, "")
-          .equals(network.formatMapping(mapping));
+          .equals(mapping.sql());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

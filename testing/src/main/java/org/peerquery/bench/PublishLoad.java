@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,24 +16,22 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.peerquery.generate.Accession;
-import org.peerquery.generate.LetterQuery;
-import org.peerquery.generate.Workload;
 
 /**
- * Lets the snapshot members publish in turn. Before its publish, a local member commits an {@link
- * Accession} in place of its previous one, so the publish changes answers.
+ * Lets the snapshot members publish in turn. A local member first commits a {@link
+ * Traffic.Publication}.
  */
 final class PublishLoad {
   private final ClusterUnderTest cluster;
   private final DataHistory history = new DataHistory();
   private final List<Integer> members;
-  private final Workload workload;
+  private final Traffic traffic;
   private final Set<Integer> busyMembers = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
 
-  PublishLoad(ClusterUnderTest cluster, long seed) throws IOException {
+  PublishLoad(ClusterUnderTest cluster, Traffic traffic, long seed) throws IOException {
     this.cluster = cluster;
-    workload = new Workload(cluster.getNetwork(), seed);
+    this.traffic = traffic;
     members = new ArrayList<>(cluster.listSnapshotMembers());
     Collections.shuffle(members, new Random(seed));
   }
@@ -48,7 +47,8 @@ final class PublishLoad {
    * @param interval the time between two publishes of one member, or zero for none
    * @param onPublished gets a query for the sender of each accession, after the acknowledgement
    */
-  LatencySummary runPublishes(OpenLoop loop, Duration interval, Consumer<LetterQuery> onPublished) {
+  LatencySummary runPublishes(
+      OpenLoop loop, Duration interval, Consumer<Traffic.Request> onPublished) {
     List<CompletableFuture<Long>> latencies = new ArrayList<>();
     int warmUpCount = 0;
     long startNanos = System.nanoTime();
@@ -60,17 +60,15 @@ final class PublishLoad {
           break;
         }
         int peer = members.get(turn % members.size());
-        int sender = workload.drawPerson();
-        Accession accession = new Accession(cluster.getNetwork(), peer, sender, turn);
-        LetterQuery query = workload.createFullQuery(workload.drawAsker(), sender);
+        Traffic.Publication publication = traffic.drawPublication(peer, turn);
         OpenLoop.waitUntil(scheduledNanos);
         if (!stopped && !cluster.getOutages().isDown(peer) && busyMembers.add(peer)) {
           latencies.add(
               CompletableFuture.supplyAsync(
                   () -> {
-                    publishAccession(peer, accession);
+                    commitAndPublish(peer, publication);
                     busyMembers.remove(peer);
-                    onPublished.accept(query);
+                    Optional.ofNullable(publication.affectedQuery()).ifPresent(onPublished);
                     return System.nanoTime() - scheduledNanos;
                   },
                   executor));
@@ -92,23 +90,24 @@ final class PublishLoad {
     if (cluster.isLocal()) {
       IntStream.range(0, cluster.getPeers().size())
           .parallel()
-          .filter(peer -> cluster.commitStatements(peer, formatDeletion(peer)) > 0)
+          .filter(peer -> cluster.commitStatements(peer, traffic.formatRemoval(peer)) > 0)
           .filter(members::contains)
           .forEach(this::publishSnapshot);
     }
   }
 
-  private void publishAccession(int peer, Accession accession) {
+  private void commitAndPublish(int peer, Traffic.Publication publication) {
     if (!cluster.isLocal()) {
       publishSnapshot(peer);
       return;
     }
+    Accession accession = publication.accession();
     CompletableFuture<Long> publishedVersion =
-        history.beginCommit(peer, accession).publishedVersion();
+        accession == null
+            ? new CompletableFuture<>()
+            : history.beginCommit(peer, accession).publishedVersion();
     try {
-      List<String> statements = new ArrayList<>(formatDeletion(peer));
-      statements.addAll(accession.formatInsertion());
-      cluster.commitStatements(peer, statements);
+      cluster.commitStatements(peer, publication.statements());
       publishedVersion.complete(publishSnapshot(peer));
     } catch (RuntimeException exception) {
       // This fails the run, because answers that could hold the accession cannot be checked.
@@ -130,9 +129,5 @@ final class PublishLoad {
                     .asLong());
     history.acknowledgePublish(dataVersion);
     return dataVersion;
-  }
-
-  private List<String> formatDeletion(int peer) {
-    return Accession.formatDeletion(cluster.getNetwork(), peer);
   }
 }

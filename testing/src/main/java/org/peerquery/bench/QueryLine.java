@@ -2,7 +2,6 @@ package org.peerquery.bench;
 
 import java.io.IOException;
 import java.io.Writer;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.Workload;
 import org.peerquery.model.Json;
-import org.peerquery.model.Values;
 
 /** One line of a query file. {@code peer} asks the query, and {@code kind} groups the report. */
 public record QueryLine(String peer, String sql, List<@Nullable Object> params, String kind) {
@@ -21,10 +19,7 @@ public record QueryLine(String peer, String sql, List<@Nullable Object> params, 
   public QueryLine {
     Objects.requireNonNull(peer, "the field peer is missing");
     Objects.requireNonNull(sql, "the field sql is missing");
-    params =
-        params == null
-            ? List.of()
-            : params.stream().<@Nullable Object>map(QueryLine::normalizeValue).toList();
+    params = Objects.requireNonNullElse(params, List.of());
     kind = Objects.requireNonNullElse(kind, "query");
   }
 
@@ -34,20 +29,18 @@ public record QueryLine(String peer, String sql, List<@Nullable Object> params, 
     Workload workload = new Workload(network, network.getSpec().seed());
     try (Writer out = Files.newBufferedWriter(file)) {
       for (int index = 0; index < queryCount; index++) {
-        LetterQuery query = workload.drawQuery();
-        LetterQuery.Statement statement = query.formatStatement(network);
-        String peer = network.getPeerNames().get(query.asker());
-        QueryLine line =
-            new QueryLine(
-                peer, statement.sql(), statement.params(), Report.formatName(query.kind()));
+        QueryLine line = formatQuery(network, workload.drawQuery());
         out.write(Json.MAPPER.writeValueAsString(line) + "\n");
       }
     }
   }
 
-  private static @Nullable Object normalizeValue(@Nullable Object value) {
-    return value instanceof Number && !(value instanceof BigDecimal)
-        ? Values.normalizeNumber(new BigDecimal(value.toString()))
-        : value;
+  static QueryLine formatQuery(GeneratedNetwork network, LetterQuery query) {
+    LetterQuery.Statement statement = query.formatStatement(network);
+    return new QueryLine(
+        network.getPeerNames().get(query.asker()),
+        statement.sql(),
+        statement.params(),
+        Report.formatName(query.kind()));
   }
 }

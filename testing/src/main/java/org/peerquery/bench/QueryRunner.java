@@ -7,12 +7,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import org.peerquery.bench.QueryClient.Response;
-import org.peerquery.generate.Accession;
-import org.peerquery.generate.AnswerOracle;
-import org.peerquery.generate.GeneratedNetwork;
-import org.peerquery.generate.LetterQuery;
-import org.peerquery.generate.Workload;
+import org.peerquery.bench.Traffic.Request;
 import org.peerquery.model.Json;
 
 /** Draws, sends and checks queries. A query's latency ends before its check begins. */
@@ -40,23 +32,16 @@ final class QueryRunner implements AutoCloseable {
 
   private static final int MAX_UNCHECKED_RESPONSES = 2000;
 
-  private final GeneratedNetwork network;
+  private final Traffic traffic;
   private final OutageLog outages;
   private final VersionHistory history;
   private final DataHistory dataHistory;
   private final Scenario scenario;
   private final long timeoutMs;
-  private final Workload workload;
-
-  /** Separate, so that outages do not change the seeded stream of {@code workload}. */
-  private final Workload redirectWorkload;
-
   private final Set<String> sentTexts = ConcurrentHashMap.newKeySet();
-  private final Random random;
-  private final int largestHub;
   private final AnswerReader reader;
   private final QueryClient client;
-  private final Queue<LetterQuery> requestedQueries = new ConcurrentLinkedQueue<>();
+  private final Queue<Request> requestedQueries = new ConcurrentLinkedQueue<>();
   private final ThreadPoolExecutor checkers =
       new ThreadPoolExecutor(
           CHECKER_THREAD_COUNT,
@@ -68,7 +53,7 @@ final class QueryRunner implements AutoCloseable {
 
   /** One query as last sent, without its response. */
   private record Attempt(
-      LetterQuery query,
+      Request query,
       boolean neverSent,
       boolean redirected,
       long minVersion,
@@ -78,6 +63,7 @@ final class QueryRunner implements AutoCloseable {
 
   QueryRunner(
       ClusterUnderTest cluster,
+      Traffic traffic,
       VersionHistory history,
       DataHistory dataHistory,
       LoadProfile profile,
@@ -86,14 +72,10 @@ final class QueryRunner implements AutoCloseable {
     this.history = history;
     this.dataHistory = dataHistory;
     this.scenario = scenario;
-    network = cluster.getNetwork();
+    this.traffic = traffic;
     outages = cluster.getOutages();
     timeoutMs = profile.timeout().toMillis();
-    workload = new Workload(network, profile.seed());
-    redirectWorkload = new Workload(network, profile.seed() + 3);
-    random = new Random(~profile.seed());
-    largestHub = network.listPeersByLinkCount().getFirst();
-    reader = new AnswerReader(network);
+    reader = new AnswerReader(traffic.getTopology());
     client =
         new QueryClient(
             cluster.getPeers(),
@@ -103,7 +85,7 @@ final class QueryRunner implements AutoCloseable {
   }
 
   /** Makes {@code query} take the next scheduled start. */
-  void requestQuery(LetterQuery query) {
+  void requestQuery(Request query) {
     requestedQueries.add(query);
   }
 
@@ -114,38 +96,25 @@ final class QueryRunner implements AutoCloseable {
 
   /** Only the scheduling thread calls this. */
   CompletableFuture<Sample> startQuery(OpenLoop loop, long scheduledNanos) {
-    LetterQuery query = requestedQueries.poll();
-    if (query == null || (scenario.onlyKind() != null && query.kind() != scenario.onlyKind())) {
-      boolean hot = random.nextDouble() < scenario.hotShare();
-      query =
-          workload.drawQuery(
-              Objects.requireNonNullElseGet(scenario.onlyKind(), workload::drawKind),
-              hot ? largestHub : workload.drawAsker(),
-              hot ? 0 : workload.drawPerson());
+    Request query = requestedQueries.poll();
+    if (query == null
+        || (scenario.onlyKind() != null && !query.line().kind().equals(scenario.onlyKind()))) {
+      query = traffic.drawQuery();
     }
     return sendQuery(query, false, scheduledNanos, loop);
   }
 
   private CompletableFuture<Sample> sendQuery(
-      LetterQuery query, boolean redirected, long scheduledNanos, OpenLoop loop) {
-    int asker = query.asker();
-    for (int skipped = 0;
-        skipped < network.getSpec().peerCount() && outages.isDown(asker);
-        skipped++) {
-      asker = (asker + 1) % network.getSpec().peerCount();
-    }
-    LetterQuery sentQuery = query;
-    if (asker != query.asker()) {
-      synchronized (redirectWorkload) {
-        sentQuery = redirectWorkload.redirectQuery(query, asker);
-      }
-    }
-    LetterQuery.Statement statement = sentQuery.formatStatement(network);
+      Request query, boolean redirected, long scheduledNanos, OpenLoop loop) {
+    boolean isAskerDown = outages.isDown(query.asker());
+    Request sentQuery = isAskerDown ? query.redirectRequest(outages::isDown) : query;
+    int asker = sentQuery.asker();
+    QueryLine statement = sentQuery.line();
     Attempt attempt =
         new Attempt(
             sentQuery,
             sentTexts.add(asker + " " + statement.sql()),
-            redirected || asker != query.asker(),
+            redirected || isAskerDown,
             history.getAcknowledgedVersion(),
             dataHistory.getAcknowledgedVersion(),
             scheduledNanos,
@@ -172,7 +141,7 @@ final class QueryRunner implements AutoCloseable {
   }
 
   private CompletableFuture<Sample> handleResponse(Attempt attempt, Response response) {
-    LetterQuery query = attempt.query();
+    Request query = attempt.query();
     long finishedNanos = response.finishedNanos();
     int responseBytes = response.body().length;
     if (response.status() == 0
@@ -183,18 +152,15 @@ final class QueryRunner implements AutoCloseable {
     Verdict failure;
     if (response.status() == 200) {
       try {
-        ReceivedAnswer answer = reader.readAnswer(decodeBody(response), query.asker());
+        byte[] body = decodeBody(response);
+        ReceivedAnswer answer = reader.readAnswer(body, query.asker());
         return history
-            .findOracle(answer.version())
-            .thenCombine(
-                dataHistory.findAccessionSets(query, answer.dataVersion()),
-                (oracle, accessionSets) ->
+            .findEditCount(answer.version())
+            .thenCompose(editCount -> checkAnswer(attempt, finishedNanos, answer, body, editCount))
+            .thenApply(
+                verdict ->
                     createSample(
-                        attempt,
-                        finishedNanos,
-                        checkAnswer(attempt, finishedNanos, answer, oracle, accessionSets),
-                        answer.rows().size(),
-                        responseBytes));
+                        attempt, finishedNanos, verdict, answer.rows().size(), responseBytes));
       } catch (IOException exception) {
         failure = Verdict.createWrong("malformed answer", exception);
       }
@@ -217,54 +183,34 @@ final class QueryRunner implements AutoCloseable {
     }
   }
 
-  /** Returns the best verdict for any of {@code accessionSets}. */
-  private Verdict checkAnswer(
-      Attempt attempt,
-      long finishedNanos,
-      ReceivedAnswer answer,
-      AnswerOracle oracle,
-      List<List<Accession>> accessionSets) {
+  private CompletableFuture<Verdict> checkAnswer(
+      Attempt attempt, long finishedNanos, ReceivedAnswer answer, byte[] body, int editCount) {
     if (answer.dataVersion() < attempt.minDataVersion()) {
-      return Verdict.createWrong(
-          "stale data version", answer.dataVersion() + " is below " + attempt.minDataVersion());
+      return CompletableFuture.completedFuture(
+          Verdict.createWrong(
+              "stale data version",
+              answer.dataVersion() + " is below " + attempt.minDataVersion()));
     }
-    return accessionSets.stream()
-        .map(
-            accessions ->
-                new AnswerChecker(
-                        answer,
-                        oracle.computeAnswer(attempt.query(), accessions),
-                        network.getPeerNames())
-                    .checkAnswer(
-                        attempt.minVersion(),
-                        peer ->
-                            outages.explainsUnreached(
-                                peer, attempt.scheduledNanos(), finishedNanos)))
-        .min(Comparator.comparing(Verdict::outcome))
-        .orElseThrow();
+    Traffic.Context context =
+        new Traffic.Context(
+            attempt.scheduledNanos(),
+            attempt.minVersion(),
+            editCount,
+            dataHistory,
+            peer -> outages.explainsUnreached(peer, attempt.scheduledNanos(), finishedNanos));
+    return attempt.query().checkAnswer(answer, body, context);
   }
 
   private Sample createSample(
       Attempt attempt, long finishedNanos, Verdict verdict, int rowCount, int responseBytes) {
-    LetterQuery query = attempt.query();
+    Request query = attempt.query();
     OpenLoop loop = attempt.loop();
-    Verdict described =
-        verdict.outcome().isSuccess()
-            ? verdict
-            : new Verdict(
-                verdict.outcome(),
-                verdict.reason(),
-                verdict.detail()
-                    + "; at "
-                    + network.getPeerNames().get(query.asker())
-                    + ": "
-                    + query.formatStatement(network).toString().replace('\n', ' '));
     return new Sample(
-        query.kind(),
+        query.line().kind(),
         attempt.neverSent(),
         attempt.scheduledNanos() - loop.getMeasurementStartNanos(),
         loop.computeLatencyNanos(attempt.scheduledNanos(), finishedNanos, verdict),
-        described,
+        verdict.describeQuery(query.line()),
         rowCount,
         responseBytes,
         attempt.redirected());

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.peerquery.model.Row;
 
 /**
- * An answer as the checker needs it. Peers are indexes into the generated network.
+ * An answer as the checker needs it. Peers are indexes into the {@link Topology}.
  *
  * @param unreached the reason for each unreached peer
  * @param listingCounts for each peer, how often covered, unreached and excluded name it
@@ -20,4 +20,9 @@ record ReceivedAnswer(
     List<BitSet> sources,
     BitSet covered,
     Map<Integer, String> unreached,
-    List<Integer> listingCounts) {}
+    List<Integer> listingCounts) {
+  /** Returns whether {@code peer} is covered or unreached. */
+  boolean isListed(int peer) {
+    return covered.get(peer) || unreached.containsKey(peer);
+  }
+}

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.UsageMeter.PeerUsage;
-import org.peerquery.generate.QueryKind;
 
 /**
  * The figures of one run, in the form of its JSON output. All but {@code failures}, {@code
@@ -22,6 +21,7 @@ import org.peerquery.generate.QueryKind;
  * @param measuredPeerCount the peers whose CPU time or memory could be read
  * @param commitLatency that of the writes to the members' databases
  * @param publishLatency from the commit before a publish to its acknowledgement
+ * @param audit null if an oracle has checked the rows of every answer
  */
 public record Report(
     int peerCount,
@@ -44,7 +44,8 @@ public record Report(
     double clientCpuMsPerQuery,
     LatencySummary schedulingLag,
     LatencySummary commitLatency,
-    LatencySummary publishLatency) {
+    LatencySummary publishLatency,
+    @Nullable Audit audit) {
   private static final long TIMELINE_STEP_SECONDS = 10;
 
   /** A set of queries. The means are over those that got an answer. */
@@ -74,6 +75,15 @@ public record Report(
     }
   }
 
+  /**
+   * What was checked after a run on a query file.
+   *
+   * @param count the pairs of an answer and a member
+   * @param requiredRowCount the rows of the reference evaluator that answers had to hold
+   * @param derivedRowCount the rows of answers that had to follow from their sources and paths
+   */
+  public record Audit(int count, int requiredRowCount, int derivedRowCount) {}
+
   /** An edit until its acknowledgement, or an outage until the peer serves again. */
   public record Event(double startSeconds, double durationSeconds, String description) {}
 
@@ -86,22 +96,23 @@ public record Report(
       int peerCount, double cpuMsPerQuery, double meanPssMib, double maxPssMib) {}
 
   static Report createReport(
-      int peerCount,
+      Traffic traffic,
       LoadProfile profile,
       Scenario scenario,
       OpenLoop.Result result,
       UsageMeter.Usage usage,
       List<Event> events,
       LatencySummary commitLatency,
-      LatencySummary publishLatency) {
+      LatencySummary publishLatency,
+      @Nullable Audit audit) {
     List<Sample> measured = selectInterval(result.samples(), Duration.ZERO, profile.duration());
     double queriesPerMs = Math.max(1, measured.size()) / (double) profile.duration().toMillis();
     Map<String, QueryGroup> byKind = new LinkedHashMap<>();
-    for (QueryKind kind : QueryKind.values()) {
+    for (String kind : traffic.listKinds()) {
       byKind.put(
-          formatName(kind),
+          kind,
           QueryGroup.summarizeSamples(
-              measured.stream().filter(sample -> sample.kind() == kind).toList()));
+              measured.stream().filter(sample -> sample.kind().equals(kind)).toList()));
     }
     Map<Long, QueryGroup> timeline =
         result.samples().stream()
@@ -122,7 +133,7 @@ public record Report(
     Optional<PeerUsage> busiest =
         usage.peers().stream().max(Comparator.comparingDouble(PeerUsage::cores));
     return new Report(
-        peerCount,
+        traffic.getTopology().peerNames().size(),
         profile.rate(),
         profile.seed(),
         QueryGroup.summarizeSamples(measured),
@@ -149,7 +160,8 @@ public record Report(
         usage.clientCpuSeconds() * 1000 / Math.max(1, measured.size()),
         result.lag(),
         commitLatency,
-        publishLatency);
+        publishLatency,
+        audit);
   }
 
   static String formatName(Enum<?> constant) {

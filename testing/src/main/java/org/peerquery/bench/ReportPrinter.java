@@ -76,6 +76,12 @@ public final class ReportPrinter {
     if (publishes.count() > 0) {
       out.println("publishes: " + publishes.count() + ", " + publishes.formatPercentiles());
     }
+    Report.Audit audit = report.audit();
+    if (audit != null) {
+      out.printf(
+          "rows were checked only in %d audits: %d rows required, %d rows derived from their sources%n",
+          audit.count(), audit.requiredRowCount(), audit.derivedRowCount());
+    }
     out.println(formatSummaryLine(report));
   }
 
@@ -117,7 +123,7 @@ public final class ReportPrinter {
   private static void printGroups(String heading, Map<String, QueryGroup> groups, PrintWriter out) {
     out.printf(
         Locale.ROOT,
-        "%-17s %7s %7s %7s %7s %8s %7s %7s %7s %5s %5s %5s%n",
+        "%-21s %7s %7s %7s %7s %8s %7s %7s %7s %5s %5s %5s%n",
         heading,
         "queries",
         "p50 ms",
@@ -136,7 +142,7 @@ public final class ReportPrinter {
           if (latency.count() > 0) {
             out.printf(
                 Locale.ROOT,
-                "%-17s %7d %7.1f %7.1f %7.1f %8d %7d %7d %7d %5d %5.1f %5.0f%n",
+                "%-21s %7d %7.1f %7.1f %7.1f %8d %7d %7d %7d %5d %5.1f %5.0f%n",
                 name,
                 latency.count(),
                 latency.p50Ms(),

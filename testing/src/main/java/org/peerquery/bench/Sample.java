@@ -1,7 +1,5 @@
 package org.peerquery.bench;
 
-import org.peerquery.generate.QueryKind;
-
 /**
  * One finished query.
  *
@@ -10,11 +8,24 @@ import org.peerquery.generate.QueryKind;
  * @param latencyNanos from the scheduled start to the last byte; at least the timeout for a failure
  */
 record Sample(
-    QueryKind kind,
+    String kind,
     boolean neverSent,
     long offsetNanos,
     long latencyNanos,
     Verdict verdict,
     int rowCount,
     int responseBytes,
-    boolean redirected) {}
+    boolean redirected) {
+  /** Returns this query as one that a later check has found wrong. */
+  Sample markWrong(Verdict violation, long timeoutNanos) {
+    return new Sample(
+        kind,
+        neverSent,
+        offsetNanos,
+        Math.max(latencyNanos, timeoutNanos),
+        violation,
+        rowCount,
+        responseBytes,
+        redirected);
+  }
+}

@@ -28,7 +28,7 @@ final class SampleWriter {
           Json.MAPPER.writeValueAsString(
               new Line(
                   measurementStartMillis + sample.offsetNanos() / 1_000_000,
-                  Report.formatName(sample.kind()),
+                  sample.kind(),
                   sample.neverSent(),
                   sample.latencyNanos() / 1e6,
                   Report.formatName(verdict.outcome()),

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.generate.QueryKind;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -22,9 +21,10 @@ import org.peerquery.model.PeerQueryException;
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a relay and the registry leader at once, or null
+ * @param auditCount the most audits after a run on a query file
  */
 public record Scenario(
-    @Nullable QueryKind onlyKind,
+    @Nullable String onlyKind,
     double hotShare,
     boolean gzip,
     boolean fullCoverage,
@@ -37,7 +37,8 @@ public record Scenario(
     Duration downtime,
     Duration editInterval,
     @Nullable Fault roleFault,
-    List<ExternalOutage> externalOutages) {
+    List<ExternalOutage> externalOutages,
+    int auditCount) {
   private static final double MAX_WEAK_SHARE = 0.5;
   private static final int MAX_WRITES_PER_SECOND = 10_000;
 

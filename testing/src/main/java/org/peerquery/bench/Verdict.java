@@ -13,4 +13,20 @@ record Verdict(Outcome outcome, String reason, String detail) {
   static Verdict createWrong(String reason, Object detail) {
     return new Verdict(Outcome.WRONG, reason, detail.toString());
   }
+
+  /** Adds the query to the detail of a failure. */
+  Verdict describeQuery(QueryLine line) {
+    return outcome.isSuccess()
+        ? this
+        : new Verdict(
+            outcome,
+            reason,
+            detail
+                + "; at "
+                + line.peer()
+                + ": "
+                + line.sql().replace('\n', ' ')
+                + " "
+                + line.params());
+  }
 }

@@ -1,31 +1,30 @@
 package org.peerquery.bench;
 
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.peerquery.generate.AnswerOracle;
-import org.peerquery.generate.MappingSpec;
 
-/** The oracle for each graph version, with at most one edit in flight. Thread-safe. */
+/** The number of edits in each graph version, with at most one edit in flight. Thread-safe. */
 final class VersionHistory {
-  private final NavigableMap<Long, AnswerOracle> oracles = new TreeMap<>();
+  /** The version before the run, and that of each edit. */
+  private final List<Long> versions = new ArrayList<>();
+
   private CompletableFuture<Boolean> pendingEdit = CompletableFuture.completedFuture(true);
 
-  VersionHistory(long version, AnswerOracle oracle) {
-    oracles.put(version, oracle);
+  VersionHistory(long version) {
+    versions.add(version);
   }
 
   synchronized long getAcknowledgedVersion() {
-    return oracles.lastKey();
+    return versions.getLast();
   }
 
   synchronized void beginEdit() {
     pendingEdit = new CompletableFuture<>();
   }
 
-  synchronized void acknowledgeEdit(long version, MappingSpec mapping) {
-    oracles.put(version, oracles.lastEntry().getValue().applyEdit(mapping));
+  synchronized void acknowledgeEdit(long version) {
+    versions.add(version);
     pendingEdit.complete(true);
   }
 
@@ -38,13 +37,13 @@ final class VersionHistory {
    * An answer can name an edit's version before the edit is acknowledged, and then must wait for
    * it.
    */
-  synchronized CompletableFuture<AnswerOracle> findOracle(long version) {
-    return version <= oracles.lastKey()
-        ? CompletableFuture.completedFuture(getOracle(version))
-        : pendingEdit.thenApplyAsync(_ -> getOracle(version));
+  synchronized CompletableFuture<Integer> findEditCount(long version) {
+    return version <= versions.getLast()
+        ? CompletableFuture.completedFuture(countEdits(version))
+        : pendingEdit.thenApplyAsync(_ -> countEdits(version));
   }
 
-  private synchronized AnswerOracle getOracle(long version) {
-    return Objects.requireNonNullElse(oracles.floorEntry(version), oracles.firstEntry()).getValue();
+  private synchronized int countEdits(long version) {
+    return (int) versions.stream().skip(1).filter(edited -> edited <= version).count();
   }
 }

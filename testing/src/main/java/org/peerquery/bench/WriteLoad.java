@@ -14,11 +14,13 @@ final class WriteLoad {
   private static final int THREAD_COUNT = 16;
 
   private final ClusterUnderTest cluster;
+  private final Traffic traffic;
   private final double commitsPerSecond;
   private final Random random;
 
-  WriteLoad(ClusterUnderTest cluster, double commitsPerSecond, long seed) {
+  WriteLoad(ClusterUnderTest cluster, Traffic traffic, double commitsPerSecond, long seed) {
     this.cluster = cluster;
+    this.traffic = traffic;
     this.commitsPerSecond = commitsPerSecond;
     this.random = new Random(seed);
   }
@@ -37,8 +39,7 @@ final class WriteLoad {
         latencies.add(
             CompletableFuture.supplyAsync(
                 () -> {
-                  cluster.commitStatements(
-                      peer, List.of(cluster.getNetwork().formatWrite(peer, revision)));
+                  cluster.commitStatements(peer, traffic.formatWrite(peer, revision));
                   return System.nanoTime() - scheduledNanos;
                 },
                 executor));

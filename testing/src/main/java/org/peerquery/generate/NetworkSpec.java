@@ -64,7 +64,7 @@ public record NetworkSpec(
         seed, peerCount, profile, sharedLetterCount, DEFAULT_LETTERS_PER_PERSON, functionShare);
   }
 
-  static boolean hasManifest(Path networkDirectory) {
+  public static boolean hasManifest(Path networkDirectory) {
     return Files.isRegularFile(networkDirectory.resolve(FILE_NAME));
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Benchmark;
 import org.peerquery.bench.LoadProfile;
@@ -18,9 +19,6 @@ import org.peerquery.bench.ReportPrinter;
 import org.peerquery.bench.Scenario;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
-import org.peerquery.generate.GeneratedNetwork;
-import org.peerquery.generate.NetworkSpec;
-import org.peerquery.generate.QueryKind;
 import org.peerquery.model.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,12 +28,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description = {
-      "Measures a running cluster of a generated network under load and churn.",
-      "It checks every answer, and exits with status 1 if one is wrong."
+      "Measures a running cluster under load and churn.",
+      "It checks the answers, and exits with status 1 if one is wrong."
     })
 @SuppressWarnings("NullAway.Init")
 final class BenchCommand extends ReportingCommand {
-  @Parameters(paramLabel = "NETWORK", description = "The directory that 'generate' wrote.")
+  @Parameters(
+      paramLabel = "NETWORK",
+      description = "A directory that 'generate' wrote, or any network with a file queries.jsonl.")
   private Path networkDirectory;
 
   @Option(
@@ -50,8 +50,8 @@ final class BenchCommand extends ReportingCommand {
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "Send one kind of query instead of the mix: ${COMPLETION-CANDIDATES}.")
-  private @Nullable QueryKind onlyKind;
+      description = "Send one kind of query instead of the mix, such as by_person.")
+  private @Nullable String onlyKind;
 
   @Option(
       names = "--hot-share",
@@ -135,6 +135,13 @@ final class BenchCommand extends ReportingCommand {
   private List<String> outages = new ArrayList<>();
 
   @Option(
+      names = "--audits",
+      paramLabel = "N",
+      description =
+          "With queries.jsonl: how many pairs of an answer and a member the reference evaluator checks after the run. Default: ${DEFAULT-VALUE}.")
+  private int auditCount = 400;
+
+  @Option(
       names = "--samples",
       paramLabel = "FILE",
       description = "Write each query's start, latency and outcome to a new file, as JSON Lines.")
@@ -150,7 +157,7 @@ final class BenchCommand extends ReportingCommand {
     LoadProfile profile = loadOptions.createProfile();
     Scenario scenario =
         new Scenario(
-            onlyKind,
+            onlyKind == null ? null : onlyKind.toLowerCase(Locale.ROOT),
             hotShare,
             gzip,
             fullCoverage,
@@ -163,8 +170,8 @@ final class BenchCommand extends ReportingCommand {
             Duration.ofSeconds(downtimeSeconds),
             Duration.ofSeconds(editIntervalSeconds),
             roleFault,
-            outages.stream().map(this::parseOutage).toList());
-    GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory));
+            outages.stream().map(this::parseOutage).toList(),
+            auditCount);
     PrintWriter out = getOut();
     PrintWriter err = getErr();
     err.println(
@@ -177,7 +184,8 @@ final class BenchCommand extends ReportingCommand {
         sampleFile == null
             ? null
             : Files.newBufferedWriter(sampleFile, StandardOpenOption.CREATE_NEW)) {
-      report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario, sampleOutput);
+      report =
+          Benchmark.runBenchmark(networkDirectory, stateDirectory, profile, scenario, sampleOutput);
     }
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(report));

@@ -36,6 +36,7 @@ class AnswerCheckerTest {
 
   private final GeneratedNetwork network =
       new GeneratedNetwork(new NetworkSpec(1, 12, Profile.SIMPLE, 40, 30, 0));
+  private final AnswerReader reader = new AnswerReader(Topology.describeNetwork(network));
   private final AnswerOracle oracle = new AnswerOracle(network);
   private final LetterQuery query = new Workload(network, 1).createFullQuery(0, 0);
   private ExpectedAnswer expected = oracle.computeAnswer(query);
@@ -164,8 +165,7 @@ class AnswerCheckerTest {
     byte[] body = Json.MAPPER.writeValueAsBytes(answer);
     for (int length = 1; length < body.length; length += 13) {
       byte[] truncated = Arrays.copyOf(body, length);
-      assertThatThrownBy(() -> new AnswerReader(network).readAnswer(truncated, 0))
-          .isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> reader.readAnswer(truncated, 0)).isInstanceOf(IOException.class);
     }
     answer.withArray("/covered/11/paths/0").remove(0);
     assertThatThrownBy(() -> checkAnswer(answer)).hasMessageContaining("path");
@@ -205,15 +205,15 @@ class AnswerCheckerTest {
 
   @Test
   void answerForAnUnacknowledgedVersionWaitsForTheEdit() {
-    VersionHistory history = new VersionHistory(VERSION, oracle);
+    VersionHistory history = new VersionHistory(VERSION);
     history.beginEdit();
-    CompletableFuture<AnswerOracle> beforeEdit = history.findOracle(VERSION + 1);
-    CompletableFuture<AnswerOracle> afterEdit = history.findOracle(VERSION + 2);
-    assertThat(history.findOracle(VERSION)).isCompletedWithValue(oracle);
+    CompletableFuture<Integer> beforeEdit = history.findEditCount(VERSION + 1);
+    CompletableFuture<Integer> afterEdit = history.findEditCount(VERSION + 2);
+    assertThat(history.findEditCount(VERSION)).isCompletedWithValue(0);
     assertThat(afterEdit).isNotDone();
-    history.acknowledgeEdit(VERSION + 2, network.getMappings().getFirst());
-    assertThat(beforeEdit.join()).isSameAs(oracle);
-    assertThat(afterEdit.join()).isNotSameAs(oracle);
+    history.acknowledgeEdit(VERSION + 2);
+    assertThat(beforeEdit.join()).isZero();
+    assertThat(afterEdit.join()).isOne();
   }
 
   private void assertViolation(
@@ -227,7 +227,7 @@ class AnswerCheckerTest {
 
   private Verdict checkAnswer(ObjectNode answer) throws IOException {
     return new AnswerChecker(
-            new AnswerReader(network).readAnswer(Json.MAPPER.writeValueAsBytes(answer), 0),
+            reader.readAnswer(Json.MAPPER.writeValueAsBytes(answer), 0),
             expected,
             network.getPeerNames())
         .checkAnswer(VERSION, peer -> peer == downPeer);

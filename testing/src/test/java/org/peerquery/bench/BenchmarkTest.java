@@ -35,7 +35,7 @@ class BenchmarkTest {
 
   @Test
   void passesUnderChurnAndDetectsUndeclaredOutagesAndUnexpectedRows() throws IOException {
-    assertSuccess("generate NETWORK --peers 4 --size 100KB");
+    assertSuccess("generate NETWORK --peers 4 --size 100KB --queries 100");
     assertSuccess("cluster up NETWORK --state STATE --jvm-option all=-XX:TieredStopAtLevel=1");
 
     JsonNode report =
@@ -70,6 +70,12 @@ class BenchmarkTest {
     assertThat(compressed.get("mean_response_bytes").asDouble())
         .isLessThan(plain.get("mean_response_bytes").asDouble() / 2);
     assertThat(runCommand(quietRun + " --writes -1").err()).contains("--writes must be from 0");
+
+    Files.move(directory.resolve("network/generated.json"), directory.resolve("manifest"));
+    JsonNode fromFile = Json.MAPPER.readTree(assertSuccess(quietRun + " --audits 4"));
+    assertThat(fromFile.at("/total/complete_count").asInt()).isPositive();
+    assertThat(fromFile.at("/audit/required_row_count").asInt()).isPositive();
+    Files.move(directory.resolve("manifest"), directory.resolve("network/generated.json"));
 
     // These runs start only if the first one has restored the mappings.
     ClusterFile.Peer lastPeer =

@@ -67,7 +67,8 @@ public final class OverloadBenchmark {
     GeneratedNetwork network =
         new GeneratedNetwork(NetworkSpec.readManifest(Path.of(arguments[0])));
     long timeoutMillis = Long.parseLong(arguments[2]);
-    try (ClusterUnderTest cluster = new ClusterUnderTest(network, Path.of(arguments[1]));
+    try (ClusterUnderTest cluster =
+            new ClusterUnderTest(Topology.describeNetwork(network), Path.of(arguments[1]));
         QueryClient client =
             new QueryClient(
                 cluster.getPeers(),
