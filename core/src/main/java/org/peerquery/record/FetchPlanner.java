@@ -184,9 +184,12 @@ final class FetchPlanner {
       return false;
     }
     int previousCount = conditions.size();
-    for (int argument = 0;
-        argument < cell.slots().length && preimages.words() == null;
-        argument++) {
+    // Memoized preimages can be those of a conversion with another number of arguments.
+    int invertedCount =
+        preimages.words() == null
+            ? Math.min(cell.slots().length, preimages.byVariable().length)
+            : 0;
+    for (int argument = 0; argument < invertedCount; argument++) {
       Domain preimage = preimages.byVariable()[argument];
       RecordFactor.SlotSource source = factor.findSlotSource(cell.slots()[argument]);
       if (preimage != null && source != null) {
