@@ -71,3 +71,16 @@ The independent workload on the same commit and machine, seed 67, at 400 queries
 | Snapshots with two mirrors, without commits | 180 s | 25 ms | 521 ms | 45 ms | 11,658, 5,386, 223, 3 | 69 |
 
 The workload's checker counts the last column as violations, so it failed both runs. Apart from a few at the times of outages, those requests were sent in the first 30 s. No row was wrong.
+
+## The baseline of the new query engine
+
+The released commit `597893b4` is the baseline for all later measurements. These are single runs at 800 peers and 400 queries a second, on 32 idle EPYC threads,
+each with 45 to 60 s of warm-up and 30 s of measurement. `eb129ef0` adds the first fixes of keys, views and foreign keys, and no speed work.
+
+| Network | Members | `597893b4` | `eb129ef0` |
+| --- | --- | --- | --- |
+| `hard`, seed 61 | Snapshots, two mirrors | 12.1% complete, 85.8% refused; 77 ms of CPU a query | 13.7% complete, 84.2% refused; 78 ms |
+| The irregular workload, seed 1 | Snapshots, two mirrors | 1.4% complete, 97.8% refused | 2.5% complete, 96.4% refused |
+| The independent `peak` workload, scale 0.3 | Live | p50 104 ms, p99 1,188 ms, 0.4% refused; 64 ms | p50 278 ms, p99 at the timeout, 5.6% refused; 73 ms |
+
+On `hard`, coordinators took 42 ms a query, ordinary members 24 and relays 10, although most queries were refused. Starting the 800 processes takes about two minutes.
