@@ -10,10 +10,18 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The kernel reports only when the latest data of a connection arrived. Earlier data that is
  * read with it has waited since the start of the stall at most. A stall is the delay of a periodic
- * timer, so its start is up to one interval late.
+ * timer, so its start is up to one interval late. The interval is longer while few requests arrive,
+ * since the timer would be most of an idle peer's work; see journal/query-overhead.md.
  */
 public final class EventLoopStalls {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * A loop with this many reads in one idle interval wakes up for them as often as for the timer.
+   */
+  private static final int MIN_BUSY_READ_COUNT = 10;
+
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** After a stall, more data can arrive on a connection before its turn to be read. */
@@ -27,6 +35,9 @@ public final class EventLoopStalls {
   private final EventExecutor eventLoop;
   private final ArrayDeque<Stall> stalls = new ArrayDeque<>();
   private long dueNanos = System.nanoTime();
+  private long busyEndNanos = dueNanos + RETENTION_NANOS;
+  private long countStartNanos = dueNanos;
+  private int readCount;
 
   private EventLoopStalls(EventExecutor eventLoop) {
     this.eventLoop = eventLoop;
@@ -43,6 +54,14 @@ public final class EventLoopStalls {
               watch.recordTick();
             }
           });
+    }
+  }
+
+  /** Counts a read of the calling event loop toward the rate that selects the interval. */
+  public static void recordRead() {
+    EventLoopStalls watch = CURRENT.get();
+    if (watch != null) {
+      watch.readCount++;
     }
   }
 
@@ -79,9 +98,17 @@ public final class EventLoopStalls {
     if (isOverdue(nowNanos)) {
       stalls.add(new Stall(dueNanos, nowNanos));
     }
-    dueNanos = nowNanos + INTERVAL_NANOS;
+    if (nowNanos - countStartNanos >= IDLE_INTERVAL_NANOS) {
+      if (readCount >= MIN_BUSY_READ_COUNT) {
+        busyEndNanos = nowNanos + RETENTION_NANOS;
+      }
+      countStartNanos = nowNanos;
+      readCount = 0;
+    }
+    long intervalNanos = nowNanos - busyEndNanos < 0 ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+    dueNanos = nowNanos + intervalNanos;
     if (!eventLoop.isShuttingDown()) {
-      var _ = eventLoop.schedule(this::recordTick, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      var _ = eventLoop.schedule(this::recordTick, intervalNanos, TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -244,6 +244,7 @@ final class InboundConnection extends Connection {
     if (!getChannel().isOpen()) {
       return timeoutMillis;
     }
+    EventLoopStalls.recordRead();
     long latestNanos = TcpState.getArrivalNanos(getChannel());
     long certainMillis =
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latestNanos) - MAX_KERNEL_TICK_MILLIS;

@@ -154,6 +154,7 @@ final class MessageReader extends ByteToMessageDecoder {
     if (queue.size() >= MAX_QUEUED_COUNT) {
       channel.config().setAutoRead(false);
     }
+    EventLoopStalls.recordRead();
     long latestNanos = TcpState.getArrivalNanos(channel);
     long earliestNanos = EventLoopStalls.getEarliestArrivalNanos(latestNanos);
     FrontendMessage message =

@@ -22,6 +22,7 @@ final class PipeliningDetector extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf data = (ByteBuf) message;
+    EventLoopStalls.recordRead();
     if (!data.isReadable() || (lastByte == null && !EventLoopStalls.hasRecentStall())) {
       context.fireChannelRead(data);
       return;
