@@ -279,7 +279,9 @@ class HttpServerTest {
     TimeUnit.NANOSECONDS.sleep(2 * HandshakeLimit.MAX_WAIT_NANOS);
     resumption.release();
     assertThat(readAll(sockets.getFirst())).startsWith("HTTP/1.1 200");
-    assertThat(readAll(sockets.getLast())).startsWith("HTTP/1.1 429").contains("\"overloaded\"");
+    assertThat(readAll(sockets.getLast()))
+        .startsWith("HTTP/1.1 429")
+        .contains("\"overloaded\"", "Retry-After: 1");
   }
 
   @Test
@@ -331,7 +333,9 @@ class HttpServerTest {
     String request = "GET /parameter HTTP/1.1\r\nConnection: close\r\n\r\n";
     // No operating system provides a stack of this size.
     routes.threadBuilder.stackSize(1L << 60);
-    assertThat(readAll(sendBytes(request))).startsWith("HTTP/1.1 429").contains("new thread");
+    assertThat(readAll(sendBytes(request)))
+        .startsWith("HTTP/1.1 429")
+        .contains("new thread", "Retry-After: 1");
     routes.threadBuilder.stackSize(0);
     assertThat(readAll(sendBytes(request))).startsWith("HTTP/1.1 200");
   }

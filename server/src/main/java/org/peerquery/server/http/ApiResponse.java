@@ -27,6 +27,10 @@ public record ApiResponse(
     int status, String contentType, byte[] body, Map<String, String> headers) {
   public static final String JSON_TYPE = "application/json";
   public static final String TEXT_TYPE = "text/plain; charset=utf-8";
+
+  /** The header's smallest delay. A refusal holds back an asking peer for less than that. */
+  static final String RETRY_AFTER_SECONDS = "1";
+
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
   /** Writes the fields of one JSON object. */
@@ -61,9 +65,11 @@ public record ApiResponse(
               json.writeStringField("message", message);
               json.writeEndObject();
             });
-    return code == ErrorCode.UNAUTHENTICATED
-        ? response.withHeader("WWW-Authenticate", "Bearer")
-        : response;
+    return switch (code) {
+      case UNAUTHENTICATED -> response.withHeader("WWW-Authenticate", "Bearer");
+      case OVERLOADED -> response.withHeader("Retry-After", RETRY_AFTER_SECONDS);
+      default -> response;
+    };
   }
 
   static ApiResponse ofFailure(Throwable failure) {

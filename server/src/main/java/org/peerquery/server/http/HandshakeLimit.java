@@ -160,6 +160,8 @@ final class HandshakeLimit extends ChannelInboundHandlerAdapter {
                 + response.contentType()
                 + "\r\nContent-Length: "
                 + response.body().length
+                + "\r\nRetry-After: "
+                + ApiResponse.RETRY_AFTER_SECONDS
                 + "\r\nConnection: close\r\n\r\n")
             .getBytes(StandardCharsets.US_ASCII);
     return ByteBuffer.allocateDirect(header.length + response.body().length)
