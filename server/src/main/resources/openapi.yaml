@@ -15,6 +15,27 @@ paths:
           description: A complete or partial answer, compressed if the request has `Accept-Encoding` gzip.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/coverage/{id}:
+    get:
+      summary: Returns the lists that an answer in the reference form omits. 404 once its `coverage_id` has expired, or for another token.
+      x-access: query
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: coverage, in: query, schema: {type: string, enum: [full, compact], default: full}}
+      responses:
+        "200":
+          description: The same lists as in an answer of that form.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [covered, unreached, excluded]
+                properties:
+                  covered: {$ref: "#/components/schemas/Answer/properties/covered"}
+                  unreached: {$ref: "#/components/schemas/Answer/properties/unreached"}
+                  excluded: {$ref: "#/components/schemas/Exclusions"}
+                  path_tree: {$ref: "#/components/schemas/Answer/properties/path_tree"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/explain:
     post:
       summary: Plans a query and returns each peer's paths and rewritten SQL.
@@ -479,7 +500,7 @@ components:
               row: {type: array, description: "Only for /v1/trace, where it is required: the cells of one row of the answer."}
               timeout_ms: {type: integer, default: 5000}
               version: {type: integer}
-              coverage: {type: string, enum: [full, compact], default: full}
+              coverage: {type: string, enum: [full, compact, reference], default: full}
   responses:
     Object:
       description: A JSON object.
@@ -498,7 +519,7 @@ components:
               version: {type: integer}
               warnings: {$ref: "#/components/schemas/Strings"}
     Error:
-      description: Status 400, 401, 403, 404, 405, 409, 412, 413, 429, 500 or 503.
+      description: Status 400, 401, 403, 404, 405, 409, 412, 413, 429, 500 or 503. A 429 has the header Retry-After.
       content:
         application/json:
           schema:
@@ -516,7 +537,8 @@ components:
     StringLists: {type: array, items: {$ref: "#/components/schemas/Strings"}}
     Answer:
       type: object
-      required: [status, version, data_version, columns, rows, sources, warnings, covered, unreached, excluded]
+      required: [status, version, data_version, columns, rows, sources, warnings, unreached]
+      oneOf: [{required: [covered, excluded]}, {required: [coverage_id, covered_count, excluded_count]}]
       properties:
         status: {type: string, enum: [complete, partial]}
         query_id: {type: string, description: Identifies the query in the logs.}
@@ -546,6 +568,9 @@ components:
               paths: {$ref: "#/components/schemas/Paths"}
               reason: {type: string}
         excluded: {$ref: "#/components/schemas/Exclusions"}
+        coverage_id: {type: string, description: "Only in the reference form, which has the two counts instead of covered and excluded. Valid for up to 10 minutes."}
+        covered_count: {type: integer}
+        excluded_count: {type: integer, description: The number of peers in all groups of excluded.}
         path_tree:
           description: Only in the compact form. Path 0 is empty; path n is path parents[n-1], then names[mappings[n-1]].
           type: object

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cli.CommandResult;
+import org.peerquery.client.PeerClient;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.server.OpenApiChecker;
 
@@ -273,6 +274,24 @@ class ClusterLifecycleTest {
     cluster.startPeer("vienna");
     assertThat(cluster.getPeer("vienna").adminToken()).isEqualTo(token);
     assertAnswerIsComplete();
+  }
+
+  @Test
+  void coverageOfAReferenceAnswerIsServedByItsAskingPeer() throws IOException {
+    PeerClient client = cluster.getClient("bonn");
+    String query =
+        "{\"sql\": \"SELECT title FROM document\", \"timeout_ms\": 60000, \"coverage\": \"reference\"}";
+    new OpenApiChecker(client).checkCall("POST", "/v1/query", "", query, 200);
+    JsonNode answer = client.requestJson("POST", "/v1/query", query);
+    String path = "/v1/coverage/" + answer.path("coverage_id").asText();
+    assertThat(answer.has("covered")).isFalse();
+    assertThat(client.getJson(path).path("covered"))
+        .isNotEmpty()
+        .hasSize(answer.path("covered_count").asInt());
+    assertThat(client.getJson(path + "?coverage=compact").has("path_tree")).isTrue();
+    assertThat(client.sendRequest("GET", path + "?coverage=reference", "").statusCode())
+        .isEqualTo(400);
+    assertThat(cluster.getClient("jena").sendRequest("GET", path, "").statusCode()).isEqualTo(404);
   }
 
   @Test

@@ -75,6 +75,20 @@ final class RollingUpgradeTest {
         assertThat(requestRows(cluster))
             .as("the rows after the upgrade of %s", name)
             .isEqualTo(expectedRows);
+        // The first member is upgraded before the coordinators.
+        JsonNode answer =
+            cluster
+                .getClient("bonn")
+                .postJson(
+                    "/v1/query",
+                    Map.of("sql", SQL, "params", List.of(2000), "coverage", "reference"));
+        assertThat(answer.path("rows")).isEqualTo(expectedRows);
+        assertThat(
+                cluster
+                    .getClient("bonn")
+                    .getJson("/v1/coverage/" + answer.path("coverage_id").asText())
+                    .path("covered"))
+            .hasSize(answer.path("covered_count").asInt());
 
         SqliteFixture.executeSql(
             network.root().resolve("peers/weimar"),

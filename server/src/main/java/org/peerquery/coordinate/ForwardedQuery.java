@@ -3,6 +3,7 @@ package org.peerquery.coordinate;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
@@ -49,10 +50,15 @@ record ForwardedQuery(QueryCall call, boolean mayDecline, ByteString namesId) {
   }
 
   byte[] encodePayload() {
+    // Only the asker acts on the form, and a coordinator of release 0 refuses this one.
+    byte[] body =
+        call.body().coverageForm() == CoverageForm.REFERENCE
+            ? QueryBody.removeCoverageField(call.request().body())
+            : call.request().body();
     return ServiceProto.ForwardedQuery.newBuilder()
         .setQueryId(call.id())
         .setKind(KINDS.encodeConstant(call.request().kind()))
-        .setBody(Messages.wrapBytes(call.request().body()))
+        .setBody(Messages.wrapBytes(body))
         .setClientId(call.request().clientId())
         .setNamesId(namesId)
         .setMayDecline(mayDecline)

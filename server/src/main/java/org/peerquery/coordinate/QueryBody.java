@@ -1,15 +1,19 @@
 package org.peerquery.coordinate;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
@@ -25,7 +29,7 @@ record QueryBody(
     List<@Nullable Object> params,
     long timeoutMillis,
     OptionalLong version,
-    boolean hasCompactCoverage,
+    CoverageForm coverageForm,
     List<@Nullable Object> row) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
@@ -41,8 +45,17 @@ record QueryBody(
       List<@Nullable Object> params,
       long timeoutMillis,
       OptionalLong version,
-      boolean hasCompactCoverage) {
-    this(sql, params, timeoutMillis, version, hasCompactCoverage, List.of());
+      CoverageForm coverageForm) {
+    this(sql, params, timeoutMillis, version, coverageForm, List.of());
+  }
+
+  QueryBody(
+      String sql,
+      List<@Nullable Object> params,
+      long timeoutMillis,
+      OptionalLong version,
+      boolean isCompact) {
+    this(sql, params, timeoutMillis, version, isCompact ? CoverageForm.COMPACT : CoverageForm.FULL);
   }
 
   /** Reads a field whose value is null as absent. */
@@ -52,7 +65,7 @@ record QueryBody(
     List<@Nullable Object> row = List.of();
     long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
     OptionalLong version = OptionalLong.empty();
-    boolean hasCompactCoverage = false;
+    CoverageForm coverageForm = CoverageForm.FULL;
     try (JsonParser json = JSON_FACTORY.createParser(body)) {
       boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
       while (isObject && json.nextToken() == JsonToken.FIELD_NAME) {
@@ -66,7 +79,7 @@ record QueryBody(
           case "row" -> row = readRow(json);
           case "timeout_ms" -> timeoutMillis = readInteger(json, 1, MAX_TIMEOUT_MILLIS);
           case "version" -> version = OptionalLong.of(readInteger(json, 0, Long.MAX_VALUE));
-          case "coverage" -> hasCompactCoverage = readCoverage(json);
+          case "coverage" -> coverageForm = CoverageForm.parseForm(json.getText());
           default ->
               throw createError(
                   "unknown field '"
@@ -78,7 +91,7 @@ record QueryBody(
         throw createError(
             "the body must be one JSON object with the field sql, such as {\"sql\": \"SELECT ...\"}");
       }
-      return new QueryBody(sql, params, timeoutMillis, version, hasCompactCoverage, row);
+      return new QueryBody(sql, params, timeoutMillis, version, coverageForm, row);
     } catch (IOException | NumberFormatException | ArithmeticException e) {
       throw createError(
           "the body is not valid JSON: "
@@ -88,20 +101,32 @@ record QueryBody(
     }
   }
 
+  /** Returns {@code body}, which {@link #parseBody} has accepted, without the field coverage. */
+  static byte[] removeCoverageField(byte[] body) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(body.length);
+    try (JsonParser json = JSON_FACTORY.createParser(body);
+        JsonGenerator copy = JSON_FACTORY.createGenerator(bytes)) {
+      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+        if (token == JsonToken.FIELD_NAME && json.currentName().equals("coverage")) {
+          json.nextToken();
+        } else if (token.isNumeric()) {
+          // The spelling decides whether a parameter is an integer or a decimal.
+          copy.writeNumber(json.getText());
+        } else {
+          copy.copyCurrentEvent(json);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
   private static String readSql(JsonParser json) throws IOException {
     if (json.currentToken() != JsonToken.VALUE_STRING) {
       throw createError("sql must be a string");
     }
     return json.getText();
-  }
-
-  /** Returns whether the value asks for the compact form. */
-  private static boolean readCoverage(JsonParser json) throws IOException {
-    return switch (json.getText()) {
-      case "full" -> false;
-      case "compact" -> true;
-      default -> throw createError("coverage must be \"full\" or \"compact\"");
-    };
   }
 
   private static long readInteger(JsonParser json, long min, long max) throws IOException {

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.peerquery.coordinate.coverage.CoverageForm;
+import org.peerquery.coordinate.coverage.CoverageReference;
 import org.peerquery.coordinate.coverage.CoverageWriter;
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.ErrorCode;
@@ -14,7 +16,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.ServiceProto;
 
 /** Turns a coordinator's reply into the HTTP body, at the asking peer. Thread-safe. */
-final class ResponseWriter implements AutoCloseable {
+public final class ResponseWriter implements AutoCloseable {
   // Each takes about 2 ms. More would delay the subqueries that share the event loop.
   private static final int MAX_INLINE_BYTES = 4 << 20;
   private static final int MAX_INLINE_GZIP_BYTES = 256 << 10;
@@ -41,8 +43,25 @@ final class ResponseWriter implements AutoCloseable {
     if (!names.equals(knownNames)) {
       latestNames = names;
     }
-    CoverageWriter coverage =
-        new CoverageWriter(names, reply.getCoverage(), call.body().hasCompactCoverage());
+    CoverageForm form = call.body().coverageForm();
+    CoverageWriter coverage = checkLength(new CoverageWriter(names, reply.getCoverage(), form));
+    long length = reply.getJson().size() + coverage.getMaxLength();
+    if (form != CoverageForm.REFERENCE) {
+      return encodeBody(() -> coverage.completeAnswer(reply.getJson()), length, gzip);
+    }
+    CoverageReference reference = new CoverageReference(call.formatId(), names, reply);
+    return encodeBody(() -> reference.completeAnswer(reply.getJson(), coverage), length, gzip)
+        .thenApply(response -> new QueryResponse(response.body(), gzip, reference));
+  }
+
+  /** Returns the lists that an answer has omitted, in the full or the compact {@code form}. */
+  public static QueryResponse writeCoverage(
+      CoverageReference reference, CoverageForm form, boolean gzip) {
+    return createResponse(
+        checkLength(reference.createWriter(form)).completeAnswer(reference.getOpenObject()), gzip);
+  }
+
+  private static CoverageWriter checkLength(CoverageWriter coverage) {
     if (coverage.getMaxLength() > MAX_COVERAGE_BYTES) {
       throw new PeerQueryException(
           ErrorCode.TOO_LARGE,
@@ -50,10 +69,11 @@ final class ResponseWriter implements AutoCloseable {
               + (MAX_COVERAGE_BYTES >> 20)
               + " MiB; set the field coverage to \"compact\", or select fewer columns");
     }
-    return encodeBody(
-        () -> coverage.completeAnswer(reply.getJson()),
-        reply.getJson().size() + coverage.getMaxLength(),
-        gzip);
+    return coverage;
+  }
+
+  private static QueryResponse createResponse(byte[] body, boolean gzip) {
+    return new QueryResponse(gzip ? compressBody(body) : body, gzip);
   }
 
   @Override
@@ -63,8 +83,7 @@ final class ResponseWriter implements AutoCloseable {
 
   private CompletableFuture<QueryResponse> encodeBody(
       Supplier<byte[]> body, long length, boolean gzip) {
-    Supplier<QueryResponse> response =
-        () -> new QueryResponse(gzip ? compressBody(body.get()) : body.get(), gzip);
+    Supplier<QueryResponse> response = () -> createResponse(body.get(), gzip);
     return length <= (gzip ? MAX_INLINE_GZIP_BYTES : MAX_INLINE_BYTES)
         ? CompletableFuture.completedFuture(response.get())
         : CompletableFuture.supplyAsync(response, workers);

@@ -2,27 +2,38 @@ package org.peerquery.coordinate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.coordinate.coverage.CoverageForm.COMPACT;
+import static org.peerquery.coordinate.coverage.CoverageForm.FULL;
+import static org.peerquery.coordinate.coverage.CoverageForm.REFERENCE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.peerquery.coordinate.coverage.CoverageForm;
+import org.peerquery.coordinate.coverage.CoverageReference;
+import org.peerquery.coordinate.coverage.CoverageStore;
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.Coverage;
@@ -42,6 +53,7 @@ import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
+import org.peerquery.rewrite.Exclusion;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
@@ -69,7 +81,7 @@ final class AnswerWriterTest {
   @Test
   void cellsAreExact() {
     Scenario scenario = new Scenario(1, 0);
-    assertThat(new String(scenario.writeBody(false, false), StandardCharsets.UTF_8))
+    assertThat(new String(scenario.writeBody(FULL, false), StandardCharsets.UTF_8))
         .contains(
             "\"rows\":[[\"\\\"ä\\\"\\n\",0.000000001,9223372036854775807,\"0800-01-02\",null]]");
   }
@@ -78,8 +90,8 @@ final class AnswerWriterTest {
   void bothFormsListAllPathsOfSourcesAndOneOfOtherPeers() throws IOException {
     for (int round = 0; round < 200; round++) {
       Scenario scenario = new Scenario(1 + random.nextInt(40), random.nextInt(200));
-      for (boolean isCompact : List.of(false, true)) {
-        JsonNode answer = Json.MAPPER.readTree(scenario.writeBody(isCompact, false));
+      for (CoverageForm form : List.of(FULL, COMPACT)) {
+        JsonNode answer = Json.MAPPER.readTree(scenario.writeBody(form, false));
         Map<String, Set<List<String>>> pathsByPeer = new HashMap<>();
         for (String field : List.of("covered", "unreached")) {
           for (JsonNode entry : answer.path(field)) {
@@ -95,9 +107,53 @@ final class AnswerWriterTest {
         assertThat(answer.path("unreached").findValuesAsText("reason"))
             .isEqualTo(
                 scenario.unreached.values().stream().map(UnreachedReason::getWireName).toList());
-        assertThat(answer.has("path_tree")).isEqualTo(isCompact);
+        assertThat(answer.has("path_tree")).isEqualTo(form == COMPACT);
       }
     }
+  }
+
+  @Test
+  void referenceHasTheCountsAndYieldsTheListsOfEitherForm() throws IOException {
+    for (int round = 0; round < 100; round++) {
+      Scenario scenario = new Scenario(1 + random.nextInt(40), random.nextInt(200));
+      QueryResponse response = scenario.writeResponse(REFERENCE, false);
+      CoverageReference reference = Objects.requireNonNull(response.reference());
+      ObjectNode expected = (ObjectNode) Json.MAPPER.readTree(scenario.writeBody(FULL, false));
+      expected
+          .put("coverage_id", reference.getId())
+          .put("covered_count", expected.remove("covered").size())
+          .put(
+              "excluded_count", scenario.excludedPeers.size() * expected.remove("excluded").size());
+      assertThat(Json.MAPPER.readTree(response.body())).isEqualTo(expected);
+      for (CoverageForm form : List.of(FULL, COMPACT)) {
+        ObjectNode answer = (ObjectNode) Json.MAPPER.readTree(scenario.writeBody(form, false));
+        assertThat(
+                Json.MAPPER.readTree(ResponseWriter.writeCoverage(reference, form, false).body()))
+            .isEqualTo(answer.retain("covered", "unreached", "excluded", "path_tree"));
+      }
+    }
+  }
+
+  @Test
+  void referenceIsKeptForItsClientUntilItExpiresOrIsEvicted() {
+    AtomicLong nowNanos = new AtomicLong();
+    CoverageStore store = new CoverageStore(1 << 20, nowNanos::get);
+    CoverageReference reference =
+        Objects.requireNonNull(new Scenario(9, 9).writeResponse(REFERENCE, false).reference());
+    String id = reference.getId();
+    store.addReference(0, reference);
+    store.addReference(1, reference);
+    assertThat(store.getReference(0, id)).isSameAs(reference);
+    assertThatThrownBy(() -> store.getReference(2, id))
+        .hasMessageContaining("another peer or token");
+    for (int clientId = 2; clientId <= 3_000; clientId++) {
+      store.addReference(clientId, reference);
+    }
+    assertThatThrownBy(() -> store.getReference(0, id)).hasMessageContaining("expired");
+    nowNanos.set(TimeUnit.MINUTES.toNanos(10));
+    assertThat(store.getReference(2_999, id)).isSameAs(reference);
+    nowNanos.incrementAndGet();
+    assertThatThrownBy(() -> store.getReference(2_999, id)).hasMessageContaining("expired");
   }
 
   @Test
@@ -105,8 +161,8 @@ final class AnswerWriterTest {
     for (int stepCount : List.of(3, 10_000)) {
       Scenario scenario = new Scenario(100, stepCount);
       try (GZIPInputStream decoded =
-          new GZIPInputStream(new ByteArrayInputStream(scenario.writeBody(false, true)))) {
-        assertThat(decoded.readAllBytes()).isEqualTo(scenario.writeBody(false, false));
+          new GZIPInputStream(new ByteArrayInputStream(scenario.writeBody(FULL, true)))) {
+        assertThat(decoded.readAllBytes()).isEqualTo(scenario.writeBody(FULL, false));
       }
     }
   }
@@ -115,7 +171,7 @@ final class AnswerWriterTest {
   void namesCrossOnlyWhenTheyChange() {
     Scenario first = new Scenario(100, 300);
     assertThat(first.sendReply().getCoverage().getNames()).isNotEmpty();
-    first.writeBody(false, false);
+    first.writeBody(FULL, false);
     assertThat(first.sendReply().getCoverage().getNames()).isEmpty();
     first.graph =
         new MappingGraph(2, first.graph.layouts(), new TreeMap<>(), first.graph.brokenMappings());
@@ -135,7 +191,7 @@ final class AnswerWriterTest {
         QueryResponse response =
             responseWriter
                 .writeResponse(
-                    createCall(false, false),
+                    createCall(FULL, false),
                     reply.toBuilder().setCoverage(damaged).build(),
                     NameTable.EMPTY)
                 .join();
@@ -161,12 +217,12 @@ final class AnswerWriterTest {
     assertThatThrownBy(
             () ->
                 responseWriter
-                    .writeResponse(createCall(false, false), chain, NameTable.EMPTY)
+                    .writeResponse(createCall(FULL, false), chain, NameTable.EMPTY)
                     .join())
         .hasMessageContaining("set the field coverage");
     assertThat(
             responseWriter
-                .writeResponse(createCall(true, false), chain, NameTable.EMPTY)
+                .writeResponse(createCall(COMPACT, false), chain, NameTable.EMPTY)
                 .join()
                 .body())
         .hasSizeLessThan(300_000);
@@ -187,11 +243,11 @@ final class AnswerWriterTest {
     return names;
   }
 
-  private static QueryCall createCall(boolean isCompact, boolean gzip) {
+  private static QueryCall createCall(CoverageForm form, boolean gzip) {
     return new QueryCall(
         1,
         new QueryRequest(QueryRequest.Kind.QUERY, ASKER, new byte[0], 0, gzip),
-        new QueryBody("", List.of(), 1, OptionalLong.empty(), isCompact));
+        new QueryBody("", List.of(), 1, OptionalLong.empty(), form));
   }
 
   private static JoinPlan createJoin(RootGoal root) {
@@ -204,6 +260,7 @@ final class AnswerWriterTest {
     final Map<String, List<BrokenMapping>> mappingsByTarget = new HashMap<>();
     final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
     final List<String> sources = new ArrayList<>();
+    final List<String> excludedPeers = Collections.nCopies(random.nextInt(1, 900), "excluded");
     final QueryPlan plan;
     MappingGraph graph;
 
@@ -226,13 +283,19 @@ final class AnswerWriterTest {
       List<RootGoal> roots =
           List.of(createRoot(ASKER, 0), createRoot(ASKER, 1), createRoot(prefix.peer(), 2));
       var derivation = new GoalPlan.Derivation(prefix, createJoin(roots.get(2)));
+      List<Exclusion> exclusions =
+          Collections.nCopies(
+              random.nextInt(3),
+              new Exclusion(Exclusion.Reason.NO_PATH, null, ",\"excluded\":[", excludedPeers));
       plan =
           new QueryPlan(
               List.of(createJoin(roots.get(0)), createJoin(roots.get(1))),
               Map.of(
                   roots.get(0), createGoalPlan(ASKER, stepCount, List.of(derivation)),
                   roots.get(1), createGoalPlan(ASKER, stepCount, List.of()),
-                  roots.get(2), createGoalPlan(prefix.peer(), stepCount, List.of())));
+                  roots.get(2), createGoalPlan(prefix.peer(), stepCount, List.of())),
+              () -> exclusions,
+              null);
       List<UnreachedReason> reasons = List.of(UnreachedReason.values());
       double unreachedShare = random.nextInt(3) / 2.0;
       for (String peer : Coverage.collectCoverage(plan).getPeers()) {
@@ -268,7 +331,7 @@ final class AnswerWriterTest {
     }
 
     QueryReply sendReply() {
-      QueryCall call = createCall(false, false);
+      QueryCall call = createCall(FULL, false);
       Answer answer =
           new Answer(
               List.of(ROW),
@@ -292,11 +355,14 @@ final class AnswerWriterTest {
           new ForwardedQuery(call, false, responseWriter.getNames().getId()).encodeReply(reply));
     }
 
-    byte[] writeBody(boolean isCompact, boolean gzip) {
+    byte[] writeBody(CoverageForm form, boolean gzip) {
+      return writeResponse(form, gzip).body();
+    }
+
+    QueryResponse writeResponse(CoverageForm form, boolean gzip) {
       return responseWriter
-          .writeResponse(createCall(isCompact, gzip), sendReply(), responseWriter.getNames())
-          .join()
-          .body();
+          .writeResponse(createCall(form, gzip), sendReply(), responseWriter.getNames())
+          .join();
     }
 
     private GoalPlan createGoalPlan(

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.transport.Message;
@@ -30,7 +31,16 @@ final class QueryBodyTest {
                     "ä", new BigDecimal("1.5"), BigDecimal.valueOf(20), true, null),
                 2_000,
                 OptionalLong.empty(),
-                false));
+                CoverageForm.FULL));
+  }
+
+  @Test
+  void removingTheCoverageFieldKeepsAllOtherValues() {
+    String fields = "\"sql\": \"coverage 😀\", \"params\": [\"\\ud800\", 1e0, 1, 0.10, null, true]";
+    byte[] body =
+        ("{\"coverage\": \"reference\", " + fields + "}").getBytes(StandardCharsets.UTF_8);
+    assertThat(QueryBody.parseBody(QueryBody.removeCoverageField(body)))
+        .isEqualTo(parseText("{" + fields + "}"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.peerquery.wire.Messages;
 public final class CoverageWriter {
   private static final byte[] UNREACHED = encodeText(",\"unreached\":[");
   private static final byte[] COVERED = encodeText("],\"covered\":[");
+  private static final byte[] COVERED_COUNT = encodeText("],\"covered_count\":");
   private static final byte[] PEER = encodeText("{\"peer\":");
   private static final byte[] PATHS = encodeText(",\"paths\":[");
   private static final byte[] REASON = encodeText(",\"reason\":\"");
@@ -28,6 +29,7 @@ public final class CoverageWriter {
   private final PathTree tree;
   private final PathFormat format;
   private final byte[] @Nullable [] reasons;
+  private final int coveredCount;
   private long maxLength = (long) UNREACHED.length + COVERED.length + "]}".length();
 
   /** How a path appears in {@code paths}. */
@@ -47,10 +49,13 @@ public final class CoverageWriter {
   }
 
   /** {@code names} must be the table that {@code coverage} refers to. */
-  public CoverageWriter(NameTable names, ServiceProto.Coverage coverage, boolean isCompact) {
+  public CoverageWriter(NameTable names, ServiceProto.Coverage coverage, CoverageForm form) {
     this.names = names;
     tree = new PathTree(names, coverage);
-    format = isCompact ? new CompactPathFormat(names, tree) : new FullPathFormat(names, tree);
+    format =
+        form == CoverageForm.COMPACT
+            ? new CompactPathFormat(names, tree)
+            : new FullPathFormat(names, tree);
     reasons = new byte[names.getPeerCount()][];
     for (int index = 0; index < coverage.getUnreachedPeersCount(); index++) {
       int peer = checkIndex(coverage.getUnreachedPeers(index), reasons.length);
@@ -62,7 +67,9 @@ public final class CoverageWriter {
     }
     maxLength += format.measureFields();
     for (int peer = 0; peer < reasons.length; peer++) {
-      maxLength += measureEntry(peer);
+      if (form != CoverageForm.REFERENCE || reasons[peer] != null) {
+        maxLength += measureEntry(peer);
+      }
     }
     // The first entry of each list has no comma.
     int listedCount = 0;
@@ -70,7 +77,8 @@ public final class CoverageWriter {
       listedCount += firstPath == NO_NODE ? 0 : 1;
     }
     int unreachedCount = Math.min(listedCount, coverage.getUnreachedPeersCount());
-    maxLength -= Integer.signum(unreachedCount) + Integer.signum(listedCount - unreachedCount);
+    coveredCount = listedCount - unreachedCount;
+    maxLength -= Integer.signum(unreachedCount) + Integer.signum(coveredCount);
   }
 
   /** Returns a bound on the bytes that {@link #completeAnswer} adds. It is exact for full paths. */
@@ -80,15 +88,7 @@ public final class CoverageWriter {
 
   /** Returns {@code openObject}, which lacks its closing brace, with the remaining fields. */
   public byte[] completeAnswer(ByteString openObject) {
-    byte[] bytes = new byte[Math.toIntExact(openObject.size() + maxLength)];
-    openObject.copyTo(bytes, 0);
-    TextBuffer output = new TextBuffer(bytes, openObject.size());
-    output.writeBytes(UNREACHED);
-    for (int peer = 0; peer < reasons.length; peer++) {
-      if (reasons[peer] != null) {
-        writeEntry(peer, output);
-      }
-    }
+    TextBuffer output = writeUnreached(openObject, maxLength);
     output.writeBytes(COVERED);
     for (int peer = 0; peer < reasons.length; peer++) {
       if (reasons[peer] == null && tree.firstPaths[peer] != NO_NODE) {
@@ -99,6 +99,33 @@ public final class CoverageWriter {
     format.writeFields(output);
     output.writeByte('}');
     return output.getText();
+  }
+
+  /**
+   * Returns {@code openObject} with {@code unreached}, the count of the others, and {@code end}.
+   */
+  byte[] completeReference(ByteString openObject, byte[] end) {
+    byte[] count = encodeText(Integer.toString(coveredCount));
+    TextBuffer output =
+        writeUnreached(openObject, maxLength + COVERED_COUNT.length + count.length + end.length);
+    output.writeBytes(COVERED_COUNT);
+    output.writeBytes(count);
+    output.writeBytes(end);
+    return output.getText();
+  }
+
+  /** Leaves the list open, in a buffer with room for {@code addedLength} after the object. */
+  private TextBuffer writeUnreached(ByteString openObject, long addedLength) {
+    byte[] bytes = new byte[Math.toIntExact(openObject.size() + addedLength)];
+    openObject.copyTo(bytes, 0);
+    TextBuffer output = new TextBuffer(bytes, openObject.size());
+    output.writeBytes(UNREACHED);
+    for (int peer = 0; peer < reasons.length; peer++) {
+      if (reasons[peer] != null) {
+        writeEntry(peer, output);
+      }
+    }
+    return output;
   }
 
   static byte[] encodeText(String text) {

@@ -60,6 +60,11 @@ public final class NameTable {
         : new NameTable(coverage.getNamesId(), coverage.getNames());
   }
 
+  long estimateBytes() {
+    return text.length
+        + (long) Integer.BYTES * (offsets.length + firstMappings.length + sources.length);
+  }
+
   int getPeerCount() {
     return firstMappings.length - 1;
   }

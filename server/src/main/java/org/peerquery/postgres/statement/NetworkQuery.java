@@ -230,7 +230,7 @@ final class NetworkQuery implements Statement {
     Map<String, Object> body = new HashMap<>();
     body.put("sql", sql);
     body.put("params", values);
-    body.put("coverage", "compact");
+    body.put("coverage", "reference");
     body.put("timeout_ms", session.getSettings().getTimeoutMillis());
     session.getSettings().getVersion().ifPresent(version -> body.put("version", version));
     byte[] json;

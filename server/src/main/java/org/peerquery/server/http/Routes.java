@@ -34,6 +34,7 @@ public final class Routes {
   final Thread.Builder.OfPlatform threadBuilder = Thread.ofPlatform().name("http-worker").daemon();
 
   private final List<Route> routes = new ArrayList<>();
+  private final List<String[]> segmentsByRouteIndex = new ArrayList<>();
   private final Executor workers = createWorkers();
 
   /** Other tokens cannot delay or refuse the admin token's requests, such as their revocation. */
@@ -60,6 +61,7 @@ public final class Routes {
 
   public void addRoute(String method, String pattern, Access access, Handler handler) {
     routes.add(new Route(method, pattern, access, handler));
+    segmentsByRouteIndex.add(pattern.split("/", -1));
   }
 
   /** Adds a route whose handler may block or compute. A full queue answers 429. */
@@ -96,8 +98,9 @@ public final class Routes {
   Match matchRoute(String method, String path) {
     String[] segments = path.split("/", -1);
     List<String> otherMethods = new ArrayList<>();
-    for (Route route : routes) {
-      Map<String, String> parameters = matchSegments(route.pattern().split("/", -1), segments);
+    for (int index = 0; index < routes.size(); index++) {
+      Route route = routes.get(index);
+      Map<String, String> parameters = matchSegments(segmentsByRouteIndex.get(index), segments);
       if (parameters != null) {
         // The HTTP codec drops the body of a response to HEAD.
         if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
