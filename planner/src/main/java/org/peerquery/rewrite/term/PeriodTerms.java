@@ -3,9 +3,7 @@ package org.peerquery.rewrite.term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Term;
-import org.peerquery.model.ValueFunction.Cast;
 import org.peerquery.model.ValueFunction.PeriodFunction;
-import org.peerquery.model.ValueType;
 
 /**
  * Flattens nested functions of periods.
@@ -16,8 +14,6 @@ import org.peerquery.model.ValueType;
  * same columns.
  */
 final class PeriodTerms {
-  private static final Cast DATE_TO_TEXT = new Cast(ValueType.DATE, ValueType.TEXT);
-
   private PeriodTerms() {}
 
   /**
@@ -55,7 +51,7 @@ final class PeriodTerms {
   static boolean isDay(Term term) {
     return isCallOf(term, PeriodFunction.PERIOD_START)
         || isCallOf(term, PeriodFunction.PERIOD_END)
-        || (term instanceof Term.Call call && call.function().equals(DATE_TO_TEXT));
+        || (term instanceof Term.Call call && call.function().equals(DateTexts.DATE_TO_TEXT));
   }
 
   /** Returns the argument of {@code term} that has the same {@code bound}, or else {@code term}. */
