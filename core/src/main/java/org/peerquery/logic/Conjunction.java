@@ -110,7 +110,9 @@ public final class Conjunction {
 
   @Override
   public int hashCode() {
-    return 31 * (31 * Arrays.hashCode(atoms) + Arrays.hashCode(domains)) + Arrays.hashCode(outputs);
+    int hash = 31 * Arrays.hashCode(atoms) + Arrays.hashCode(boundedVariables);
+    hash = 31 * (31 * hash + Arrays.hashCode(domains)) + Arrays.hashCode(otherConstraints);
+    return 31 * hash + Arrays.hashCode(outputs);
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class Output {
 
   @Override
   public int hashCode() {
-    return 31 * column + term.hashCode();
+    return 31 * (31 * column + term.hashCode()) + guards.hashCode();
   }
 
   @Override
