@@ -126,9 +126,27 @@ final class RandomMapping {
             ? "\nUNION "
                 + formatSelect(replaceOneOutput(outputs, table, body), body, false, 100)
                     .replace('\n', ' ')
-            : "";
+            : storedOnly ? "" : generateOnlyBranch(select, outputs, table);
     return "INSERT INTO %s.%s (%s)\n%s%s\n;\n"
         .formatted(target, table.name(), String.join(", ", outputs.keySet()), select, union);
+  }
+
+  /** Sometimes repeats {@code select} as an {@code ONLY} branch with a literal in one column. */
+  private static String generateOnlyBranch(
+      String select, Map<String, String> outputs, RandomTable table) {
+    // A generator of its own keeps the rest of each seed's network.
+    Choices ownChoices = new Choices(select.hashCode());
+    if (table.attributes().isEmpty() || !ownChoices.drawChance(8)) {
+      return "";
+    }
+    Attribute attribute = ownChoices.drawOne(table.attributes());
+    String alias = " AS " + attribute.getColumnName() + "\n";
+    String output = " " + outputs.get(attribute.getColumnName()) + alias;
+    return "\nUNION "
+        + select
+            .replace(output, " " + ownChoices.drawOne(attribute.literals) + alias)
+            .replace("\nFROM ", "\nFROM ONLY ")
+            .replace('\n', ' ');
   }
 
   /** Returns a literal or a {@code CASE} that yields an id of a code table. */

@@ -31,7 +31,7 @@ public final class Anchors {
 
   private Anchors() {}
 
-  static @Nullable Atom findAnchor(Goal goal) {
+  public static @Nullable Atom findAnchor(Goal goal) {
     Output row = Outputs.findOutput(goal.required().getOutputArray(), ANCHOR_COLUMN);
     for (Atom atom : goal.required().getAtomArray()) {
       if (row != null && atom.getWidth() > 0 && getRowVariable(atom) == row.getCopiedVariable()) {

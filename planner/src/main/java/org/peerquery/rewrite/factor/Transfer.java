@@ -17,6 +17,7 @@ public final class Transfer {
   private static final int BYTES = 48;
 
   private final long branches;
+  private final boolean isRedundant;
   private volatile @Nullable Boolean isIndependent;
 
   /** Its write publishes the fields below. */
@@ -29,19 +30,25 @@ public final class Transfer {
   private int slotMapId;
   private @Nullable Transfer next;
 
-  public Transfer(long branches) {
+  public Transfer(long branches, boolean isRedundant) {
     this.branches = branches;
+    this.isRedundant = isRedundant;
   }
 
   /** Returns a transfer that no factor keeps, whose only unfolding is {@code goal}. */
   public static Transfer ofGoal(FactoredGoal goal) {
-    Transfer transfer = new Transfer(0);
+    Transfer transfer = new Transfer(0, /* isRedundant= */ false);
     transfer.setGoal(goal);
     return transfer;
   }
 
   public long getBranches() {
     return branches;
+  }
+
+  /** A goal needs no rule for which this holds of all its factors. */
+  public boolean isRedundant() {
+    return isRedundant;
   }
 
   /** Returns null until it is set. */
@@ -69,7 +76,7 @@ public final class Transfer {
         transfer.setGoal(goals.get(index));
         transfer.getFactor(0).getTable().addBytes(BYTES);
         if (index + 1 < goals.size()) {
-          transfer.next = new Transfer(branches);
+          transfer.next = new Transfer(branches, isRedundant);
           transfer = transfer.next;
         }
       }

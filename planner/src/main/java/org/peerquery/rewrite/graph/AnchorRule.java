@@ -25,7 +25,7 @@ public final class AnchorRule {
   private final Transition transition;
   private final int index;
   private final RuleSet rules;
-  private final int line;
+  private final @Nullable CompiledRule rule;
   private final @Nullable RuleBranches ruleBranches;
 
   /** The branches that each target column reads, or null if the result has no such anchor. */
@@ -38,7 +38,7 @@ public final class AnchorRule {
     this.index = index;
     this.transition = transition;
     rules = transition.getRules();
-    line = 0;
+    rule = null;
     ruleBranches = null;
     branchesByColumn = null;
   }
@@ -46,7 +46,7 @@ public final class AnchorRule {
   AnchorRule(Transition transition, int index, CompiledRule rule, int tableIndex) {
     this.index = index;
     this.transition = transition;
-    line = rule.line();
+    this.rule = rule;
     RuleBranches best =
         RuleBranches.chooseAnchor(
             rule,
@@ -62,7 +62,7 @@ public final class AnchorRule {
   }
 
   public int getLine() {
-    return line;
+    return rule == null ? 0 : rule.line();
   }
 
   /** Returns the index of this rule's transfer in each factor. */
@@ -72,7 +72,13 @@ public final class AnchorRule {
 
   Transfer getTransfer(Factor factor) {
     Transfer known = factor.findTransfer(index);
-    return known != null ? known : factor.addTransfer(index, new Transfer(findBranches(factor)));
+    if (known != null) {
+      return known;
+    }
+    OnlyRules onlyRules = transition.getOnlyRules();
+    boolean isRedundant =
+        onlyRules != null && !onlyRules.needsRule(factor, rule, transition.getRules());
+    return factor.addTransfer(index, new Transfer(findBranches(factor), isRedundant));
   }
 
   /** Returns a bit for each branch that {@code factor} reads. */

@@ -35,6 +35,7 @@ public final class CompiledPeer {
   private final long layoutFingerprint;
   private final BitSet[] pathColumns;
   private final Map<Integer, CodeTable> codeTables = new HashMap<>(0);
+  private final List<Object> codes;
   private final FactorTable factors;
   private final FactorTable storedFactors;
 
@@ -48,6 +49,7 @@ public final class CompiledPeer {
     this.tracksRecords = tracksRecords;
     layout = KeyedLayout.of(publishedLayout);
     layoutFingerprint = publishedLayout.computeFingerprint();
+    codes = MappingCodes.listCodes(publishedLayout);
     Layout extended = layout.getExtendedLayout();
     int tableCount = extended.tables().size();
     pathColumns = new BitSet[tableCount];
@@ -61,7 +63,8 @@ public final class CompiledPeer {
     RuleSet storedRules = new RuleSet(this::getIdentityRules, Map.of(), extended);
     factors = new FactorTable(extended, null, conversions);
     storedFactors = new FactorTable(extended, storedRules, conversions);
-    storedTransition = new Transition(factors, storedRules, getCodeRules(Set.of()), storedFactors);
+    storedTransition =
+        new Transition(factors, storedRules, getCodeRules(Set.of()), storedFactors, null);
   }
 
   public String getName() {
@@ -92,6 +95,10 @@ public final class CompiledPeer {
   /** Returns whether a join on the column holds only between rows of one path. */
   public boolean isPathColumn(int tableIndex, int column) {
     return pathColumns[tableIndex].get(column);
+  }
+
+  List<Object> getCodes() {
+    return codes;
   }
 
   Map<Integer, CodeTable> getCodeTables() {

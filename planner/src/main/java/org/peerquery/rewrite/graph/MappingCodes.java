@@ -16,25 +16,28 @@ import org.peerquery.model.Table;
 final class MappingCodes {
   private MappingCodes() {}
 
-  static Set<Object> collectCodes(Layout layout, List<Mapping> mappings) {
+  static List<Object> listCodes(Layout layout) {
     Set<Object> codes = new HashSet<>();
     for (Table table : layout.tables()) {
       for (Row row : Objects.requireNonNullElse(table.codeRows(), List.<Row>of())) {
         row.toList().stream().filter(Objects::nonNull).forEach(codes::add);
       }
     }
-    for (Mapping mapping : mappings) {
-      for (Rule rule : mapping.rules()) {
-        for (Expression output : rule.select().outputs()) {
-          if (output instanceof Expression.Literal literal && literal.value() != null) {
-            codes.add(literal.value());
-          }
+    return List.copyOf(codes);
+  }
+
+  static List<Object> listCodes(Mapping mapping) {
+    Set<Object> codes = new HashSet<>();
+    for (Rule rule : mapping.rules()) {
+      for (Expression output : rule.select().outputs()) {
+        if (output instanceof Expression.Literal literal && literal.value() != null) {
+          codes.add(literal.value());
         }
-        collectFromCondition(rule.select().where(), codes);
-        rule.select().from().forEach(from -> collectFromCondition(from.on(), codes));
       }
+      collectFromCondition(rule.select().where(), codes);
+      rule.select().from().forEach(from -> collectFromCondition(from.on(), codes));
     }
-    return codes;
+    return List.copyOf(codes);
   }
 
   private static void collectFromCondition(Condition condition, Set<Object> codes) {

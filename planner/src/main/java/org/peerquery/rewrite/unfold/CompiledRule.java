@@ -68,7 +68,7 @@ public record CompiledRule(
    * Returns whether a NULL or a literal of this rule violates a domain of {@code atom} in {@code
    * part}.
    */
-  boolean contradictsAtom(Atom atom, Conjunction part) {
+  public boolean contradictsAtom(Atom atom, Conjunction part) {
     int[] bounded = part.getBoundedVariables();
     for (int column = 0; column < atom.getWidth(); column++) {
       Head head = heads[column];
