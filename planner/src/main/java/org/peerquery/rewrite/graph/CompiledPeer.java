@@ -127,6 +127,11 @@ public final class CompiledPeer {
     return factors;
   }
 
+  /** Returns the factors over the stored rows. */
+  public FactorTable getStoredFactors() {
+    return storedFactors;
+  }
+
   /** Returns the step from the rows of any path to the stored rows, without hidden columns. */
   public Transition getStoredTransition() {
     return storedTransition;
