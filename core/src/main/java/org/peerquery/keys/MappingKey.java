@@ -13,6 +13,7 @@ public final class MappingKey {
   private final String description;
   private final KeyClause clause;
   private final boolean ambiguous;
+  private final boolean declaredByValue;
   private final List<List<KeyUse>> groups;
 
   MappingKey(
@@ -20,11 +21,13 @@ public final class MappingKey {
       String description,
       KeyClause clause,
       boolean ambiguous,
+      boolean declaredByValue,
       List<List<KeyUse>> groups) {
     this.label = label;
     this.description = description;
     this.clause = clause;
     this.ambiguous = ambiguous;
+    this.declaredByValue = declaredByValue;
     this.groups = groups;
   }
 
@@ -78,6 +81,11 @@ public final class MappingKey {
                 + " if those rows are one record (SET KEYS BY VALUE; says so of every key)");
   }
 
+  /** Returns whether {@code SET KEYS BY VALUE} applies to it, with or without {@code FOR}. */
+  boolean isDeclaredByValue() {
+    return declaredByValue;
+  }
+
   /** Returns the line of the first rule that makes it. */
   public int getLine() {
     return groups.getFirst().getFirst().rule().line();
@@ -104,6 +112,7 @@ public final class MappingKey {
         description,
         KeyClause.VALUE,
         false,
+        false,
         KeyUse.groupBySignature(KeyUse.unifyTypes(uses, targetLayout)));
   }
 
@@ -119,6 +128,7 @@ public final class MappingKey {
         description,
         KeyClause.VALUE,
         ambiguous,
+        declaredByValue,
         KeyUse.groupBySignature(
             KeyUse.unifyTypes(
                 Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)));
