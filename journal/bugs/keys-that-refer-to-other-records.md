@@ -6,7 +6,7 @@ the same mappings on both releases, and comparing each answer with the stored da
 
 | Mapping | Fault | Rule now | Case |
 | --- | --- | --- | --- |
-| `parent` is `SPLIT_PART(code, '.', 1)` or `REPLACE(code, ...)` of a relayed key | The reference had the child's hidden key, so it never met the parent. 18 of 200 combinations of source, function and target lost rows; 597893b4 lost rows in 15, of which 3 were the same. | A use looks its record up by value if it takes a part of what another use spells whole, or is a reference beside its row's own key with another value. | `key_of_a_parent_record` |
+| `parent` is `SPLIT_PART(code, '.', 1)` or `REPLACE(code, ...)` of a relayed key | The reference had the child's hidden key, so it never met the parent. 18 of 200 combinations of source, function and target lost rows; 597893b4 lost rows in 16, of which 3 were the same. | A use looks its record up by value if it takes a part of what another use spells whole, or is a reference beside its row's own key with another value. | `key_of_a_parent_record` |
 | A fonds from a part of a relayed key, with a label or from two rules | Each letter had its own fonds, even under `BY VALUE FOR`. | A part stands for its value if each use is beside the whole key, or is a parent row under clause 3 or `BY VALUE`. | `key_of_a_fonds_from_a_part` |
 | `BY ROW`, with a transcript or a biography from a second source table | Each table got its own label, so the join was empty. | Tables stay apart only if each writes records to one target table, or each splits its rows. | `key_by_row_joins_other_tables` |
 
