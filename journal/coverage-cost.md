@@ -95,4 +95,4 @@ mapping to the leaf, only the leaf is listed.
 
 The list is not always minimal: a query of `hub.t` lost only the leaf's row, and listed all six too. A broken mapping has
 no compiled rules, so the planner must assume that it could produce anything. Planning it under the old layout would
-not tell what its repair will do.
+not tell what its repair will do. [Retained layouts](retained-layouts.md) later made the old rules the definition.

@@ -97,14 +97,15 @@ public final class WithdrawnCodeRows {
     return new NetworkView(removal.remaining(), current.manifests(), reasons);
   }
 
+  /** Returns {@code earlier} without the code rows that {@code current} lacks, or itself. */
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged layouts.
-  private static MappingGraph removeRows(MappingGraph earlier, MappingGraph current) {
+  public static MappingGraph removeRows(MappingGraph earlier, MappingGraph current) {
     SortedMap<String, Layout> layouts = new TreeMap<>(earlier.layouts());
     layouts.replaceAll(
         (peer, layout) ->
             layout == current.layouts().get(peer)
                 ? layout
-                : removeRows(layout, current.layouts().get(peer)));
+                : removeRows(layout, current.layouts().get(RetainedNames.removeSuffixes(peer))));
     if (layouts.entrySet().stream()
         .allMatch(entry -> entry.getValue() == earlier.getLayout(entry.getKey()))) {
       return earlier;
@@ -152,8 +153,11 @@ public final class WithdrawnCodeRows {
         mapping.source(),
         mapping.target(),
         (saved == null ? "" : saved.problem() + "; ")
-            + "'%s' has withdrawn code rows of version %d; name a later version"
-                .formatted(mapping.source(), graph.version()),
+            + (RetainedNames.isRetained(mapping.source())
+                ? "'%s' has withdrawn code rows of the layout that its broken mappings need"
+                    .formatted(mapping.source())
+                : "'%s' has withdrawn code rows of version %d; name a later version"
+                    .formatted(mapping.source(), graph.version())),
         // Goals do not show a code table that no rule fills.
         affectedTables.stream().anyMatch(index -> tables.get(index).isCodeTable())
             ? null

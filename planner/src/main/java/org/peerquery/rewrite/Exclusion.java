@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.RetainedNames;
 
 /**
  * Members that cannot contribute a row to a query, whatever they store.
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public record Exclusion(
     Reason reason, @Nullable String mapping, String detail, List<String> peers) {
   public Exclusion {
+    mapping = mapping == null ? null : RetainedNames.removeSuffixes(mapping);
+    detail = RetainedNames.removeSuffixes(detail);
     peers = List.copyOf(peers);
   }
 

@@ -7,8 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.MappingPath;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.search.Recursion;
@@ -28,9 +30,23 @@ final class PlanGaps {
     this.graph = graph;
   }
 
-  /** Adds the peer at the end of {@code path}, and all peers behind it. */
+  /**
+   * Adds the peer at the end of {@code path} and all peers behind it, except those whose rows pass
+   * through a retained layout instead.
+   */
   void addGap(int peerIndex, MappingPath path, UnreachedReason reason) {
-    gaps.add(new Gap(peerIndex, path, reason));
+    Gap gap = new Gap(peerIndex, path, reason);
+    BrokenMapping broken = findBrokenMapping(gap);
+    if (broken == null || !broken.isTargetRetained() || path.listSteps().size() == 1) {
+      (broken != null && broken.isSourceRetained() ? singlePeers : gaps).add(gap);
+    }
+  }
+
+  private @Nullable BrokenMapping findBrokenMapping(Gap gap) {
+    return gap.reason() == UnreachedReason.LAYOUT_CHANGED
+            && gap.path() instanceof MappingPath.Step step
+        ? graph.getGraph().brokenMappings().get(step.mapping())
+        : null;
   }
 
   /** Adds a peer whose subquery exceeds a limit. */
@@ -63,12 +79,14 @@ final class PlanGaps {
     Set<String> limited = new LinkedHashSet<>();
     for (Gap gap : Lists.concatenateLists(gaps, singlePeers)) {
       if (gap.path() instanceof MappingPath.Step step) {
-        BrokenMapping broken = graph.getGraph().brokenMappings().get(step.mapping());
-        if (broken != null && gap.reason() == UnreachedReason.LAYOUT_CHANGED) {
+        BrokenMapping broken = findBrokenMapping(gap);
+        if (broken != null) {
           warnings.add(
               "mapping '"
                   + broken.name()
-                  + "' no longer fits the layouts of its peers: "
+                  + (RetainedNames.isRetained(broken.name())
+                      ? "' uses an earlier layout: "
+                      : "' no longer fits the layouts of its peers: ")
                   + broken.problem());
         } else if (limited.size() < MAX_NAMED_MAPPING_COUNT) {
           limited.add(step.mapping());
@@ -89,7 +107,7 @@ final class PlanGaps {
               + String.join(", ", limited)
               + ", whose rules have too many combinations; select fewer columns or join fewer tables");
     }
-    return List.copyOf(warnings);
+    return warnings.stream().map(RetainedNames::removeSuffixes).distinct().toList();
   }
 
   private GoalPlan.UnplannedPeer describePeer(Gap gap) {

@@ -15,6 +15,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.reach.Reach;
 import org.peerquery.rewrite.GoalPlan;
@@ -106,7 +107,12 @@ final class ExplanationWriter {
         json,
         "paths",
         paths.stream()
-            .map(path -> path.listSteps().stream().map(MappingPath.Step::mapping).toList())
+            .map(
+                path ->
+                    path.listSteps().stream()
+                        .map(MappingPath.Step::mapping)
+                        .map(RetainedNames::removeSuffixes)
+                        .toList())
             .distinct()
             .toList());
   }

@@ -2,6 +2,7 @@ package org.peerquery.coordinate;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.trace.Trace;
 
@@ -23,7 +24,8 @@ final class TraceWriter {
     for (Trace.Path path : trace.paths()) {
       json.writeStartObject();
       json.writeStringField("peer", path.peer());
-      JsonFragment.writeStrings(json, "mappings", path.mappings());
+      JsonFragment.writeStrings(
+          json, "mappings", path.mappings().stream().map(RetainedNames::removeSuffixes).toList());
       json.writeEndObject();
     }
     json.writeEndArray();

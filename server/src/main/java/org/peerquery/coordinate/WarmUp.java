@@ -171,7 +171,7 @@ final class WarmUp {
     try {
       QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
       Random random = new Random(graph.version());
-      List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
+      List<Mapping> mappings = new ArrayList<>(graph.removeRetainedLinks().mappings().values());
       Collections.shuffle(mappings, random);
       Deadline blockingEnd = Deadline.afterMillis(BLOCKING_MILLIS);
       Deadline decliningEnd = Deadline.afterMillis(MAX_DECLINING_MILLIS);

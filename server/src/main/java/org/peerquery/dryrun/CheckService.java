@@ -168,14 +168,20 @@ public final class CheckService {
                 request.sender(),
                 rowLimit,
                 sampleDeadline)
-            .checkMapping(view.graph(), check.getName(), check.getSql(), rows, request.deadline()));
+            .checkMapping(
+                view.graph().removeRetainedLinks(),
+                check.getName(),
+                check.getSql(),
+                rows,
+                request.deadline()));
   }
 
   private byte[] handleNetworkCheck(Message request) {
     String peer =
         parseMessage(ServiceProto.CheckNetworkRequest.parser(), request.payload()).getPeer();
-    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
-    List<TableReach> tables = TableReach.planTables(graph, peer, request.deadline());
+    MappingGraph linkedGraph = graphs.getCurrentGraph(request.deadline()).join();
+    List<TableReach> tables = TableReach.planTables(linkedGraph, peer, request.deadline());
+    MappingGraph graph = linkedGraph.removeRetainedLinks();
     return encodeJson(
         new NetworkReport(
             graph.version(),

@@ -152,8 +152,9 @@ final class AnswerVerifier {
         3,
         "peers both covered and unreached",
         covered.stream().filter(unreached::contains).toList());
-    Set<String> mappingNames = new TreeSet<>(graph.mappings().keySet());
-    mappingNames.addAll(graph.brokenMappings().keySet());
+    MappingGraph savedGraph = graph.removeRetainedLinks();
+    Set<String> mappingNames = new TreeSet<>(savedGraph.mappings().keySet());
+    mappingNames.addAll(savedGraph.brokenMappings().keySet());
     // No mapping of this network excludes a sender, so every peer with a path could contribute.
     Set<String> upstreamPeers = CheckNetwork.Link.findUpstreamPeers(ask.peer(), mappingNames);
     if (answer.has("excluded")) {
@@ -168,7 +169,8 @@ final class AnswerVerifier {
     reportAny(
         3,
         "broken mappings whose source is not unreached",
-        graph.brokenMappings().values().stream()
+        savedGraph.brokenMappings().values().stream()
+            .filter(mapping -> !mapping.isTargetRetained() || mapping.target().equals(ask.peer()))
             .filter(
                 mapping ->
                     upstreamPeers.contains(mapping.target())

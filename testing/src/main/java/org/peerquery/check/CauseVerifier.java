@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.RetainedNames;
 
 /**
  * Finds the recorded event that explains a refusal, an unreached peer or a failed write. A fault
@@ -116,7 +117,7 @@ final class CauseVerifier {
           ? "fault at that peer"
           : "faults at that peer and its mirrors";
     }
-    if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, graph)) {
+    if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, ask.peer(), graph)) {
       return "broken mapping";
     }
     if (reason.equals("layout_changed")
@@ -178,13 +179,21 @@ final class CauseVerifier {
         .toList();
   }
 
-  private static boolean isBehindBrokenMapping(String peer, MappingGraph graph) {
+  /** A retained layout relays the rows behind a broken mapping, except to its own member. */
+  private static boolean isBehindBrokenMapping(String peer, String asker, MappingGraph graph) {
+    MappingGraph saved = graph.removeRetainedLinks();
     List<String> names =
-        Stream.concat(graph.mappings().keySet().stream(), graph.brokenMappings().keySet().stream())
+        Stream.concat(saved.mappings().keySet().stream(), saved.brokenMappings().keySet().stream())
             .toList();
     return graph.brokenMappings().values().stream()
+        .filter(mapping -> !mapping.isTargetRetained() || mapping.target().equals(asker))
         .anyMatch(
-            mapping -> CheckNetwork.Link.findUpstreamPeers(mapping.source(), names).contains(peer));
+            mapping ->
+                mapping.isSourceRetained()
+                    ? mapping.source().equals(peer)
+                    : CheckNetwork.Link.findUpstreamPeers(
+                            RetainedNames.removeSuffixes(mapping.source()), names)
+                        .contains(peer));
   }
 
   /** Returns whether the database may have had other columns than {@code version} says. */

@@ -22,6 +22,7 @@ import org.peerquery.model.Json;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.sql.FittedMapping;
+import org.peerquery.sql.RetainedLinks;
 
 /** Checks a history against the promises of docs/guarantees.md. */
 public final class Verifier {
@@ -60,16 +61,23 @@ public final class Verifier {
   private Verifier(List<Operation> operations, Tolerances tolerances) throws IOException {
     this.tolerances = tolerances;
     Map<List<?>, FittedMapping> parsedMappings = new HashMap<>();
+    NavigableMap<Long, MappingGraph> savedGraphs = new TreeMap<>();
     for (Operation operation : operations) {
       if (operation.request() instanceof Request.ReadVersion read) {
         GraphSnapshot snapshot =
             Json.MAPPER.readValue(operation.response().body(), GraphSnapshot.class);
         snapshots.put(read.version(), snapshot);
-        graphs.put(read.version(), snapshot.compileGraph(parsedMappings));
+        savedGraphs.put(read.version(), snapshot.compileGraph(parsedMappings));
       } else if (operation.request() instanceof Request.Leave leave) {
         leavingPeers.add(leave.peer());
       }
     }
+    RetainedLinks links = new RetainedLinks();
+    savedGraphs.forEach(
+        (version, graph) ->
+            graphs.put(
+                version,
+                links.addLinks(graph, new SnapshotHistory(version, snapshots, savedGraphs))));
     if (snapshots.isEmpty()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,

@@ -110,7 +110,7 @@ public final class LocalNetwork implements AutoCloseable {
   }
 
   /** Replaces the graph, for a change that {@link #saveMapping} cannot express. */
-  void setGraph(MappingGraph changed) {
+  public void setGraph(MappingGraph changed) {
     graph = changed;
   }
 }

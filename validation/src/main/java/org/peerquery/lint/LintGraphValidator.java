@@ -13,6 +13,7 @@ import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.RetainedNames;
 
 /** Gives the registry the checks of {@link MappingChecker}, whose classes load on first use. */
 public final class LintGraphValidator implements GraphValidator {
@@ -87,9 +88,18 @@ public final class LintGraphValidator implements GraphValidator {
 
   private List<String> applyVerdict(String author, Verdict verdict) {
     if (!verdict.errors().isEmpty()) {
-      listener.handleRefusal(author, verdict.errors());
+      listener.handleRefusal(
+          author, verdict.errors().stream().map(LintGraphValidator::removeSuffixes).toList());
     }
     return verdict.requireAccepted();
+  }
+
+  private static Finding removeSuffixes(Finding error) {
+    return new Finding(
+        error.kind(),
+        RetainedNames.removeSuffixes(error.mapping()),
+        RetainedNames.removeSuffixes(error.message()),
+        error.suspects().stream().map(RetainedNames::removeSuffixes).distinct().toList());
   }
 
   @Override

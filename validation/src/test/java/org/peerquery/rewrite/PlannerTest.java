@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
@@ -37,8 +37,11 @@ import org.peerquery.model.Query;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.sql.MappingHistory;
+import org.peerquery.sql.MappingHistory.Text;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.sql.QueryParser;
+import org.peerquery.sql.RetainedLinks;
 import org.peerquery.sql.TestLayouts;
 
 /**
@@ -56,6 +59,7 @@ final class PlannerTest {
       new TreeMap<>(Map.of("a", LAYOUT, "b", LAYOUT, "c", LAYOUT, "d", LAYOUT));
   private final NavigableMap<String, Mapping> mappings = new TreeMap<>();
   private final NavigableMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
+  private final Map<String, Text> earlierTexts = new TreeMap<>();
   private final Planner planner = new Planner();
   private long version;
 
@@ -142,11 +146,15 @@ final class PlannerTest {
   }
 
   @Test
-  @ExpectedToFail("a broken mapping has no rules, so the planner assumes that it could add any row")
   void brokenTwoWayLinkListsOnlyItsLeaf() {
     addMapping("b", "a", "SELECT * FROM b.t");
     brokenMappings.put("a_to_c", new BrokenMapping("a_to_c", "a", "c", "unknown column 'z'"));
     brokenMappings.put("c_to_a", new BrokenMapping("c_to_a", "c", "a", "unknown column 'z'"));
+    Layout earlierLayout = TestLayouts.parseLayout("t: z");
+    earlierTexts.put(
+        "a_to_c", new Text("INSERT INTO c.t (z) SELECT x FROM a.t", LAYOUT, earlierLayout, false));
+    earlierTexts.put(
+        "c_to_a", new Text("INSERT INTO a.t (x) SELECT z FROM c.t", earlierLayout, LAYOUT, false));
     assertThat(planGoal("SELECT x FROM t").unplanned())
         .extracting(GoalPlan.UnplannedPeer::peer)
         .containsOnly("c");
@@ -349,7 +357,20 @@ final class PlannerTest {
   }
 
   private MappingGraph buildGraph() {
-    return new MappingGraph(++version, layouts, new TreeMap<>(mappings), brokenMappings);
+    return new RetainedLinks()
+        .addLinks(
+            new MappingGraph(++version, layouts, new TreeMap<>(mappings), brokenMappings),
+            new MappingHistory() {
+              @Override
+              public OptionalLong findIntactVersion(String mapping) {
+                return OptionalLong.of(0);
+              }
+
+              @Override
+              public @Nullable Text findText(String mapping, long atVersion) {
+                return earlierTexts.get(mapping);
+              }
+            });
   }
 
   private GoalPlan planGoal(String sql) {

@@ -332,7 +332,8 @@ final class GraphFollower implements AutoCloseable {
     if (compiler == null) {
       compiler = new GraphCompiler();
     }
-    MappingGraph graph = compiler.compileGraph(current, version);
+    MappingGraph graph =
+        compiler.addRetainedLinks(current, compiler.compileGraph(current, version));
     cachedGraphs =
         Stream.concat(Stream.of(graph), cachedGraphs.stream()).limit(CACHED_GRAPH_COUNT).toList();
     return graph;

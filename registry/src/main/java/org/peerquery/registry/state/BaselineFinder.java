@@ -3,15 +3,18 @@ package org.peerquery.registry.state;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
+import org.peerquery.sql.MappingHistory;
 
 /**
  * Finds the baseline of a mapping in the registry's history: the layouts of its source and target
  * at the last version without a {@link Change.SuspensionChange} for it. Not thread-safe.
  */
-final class BaselineFinder {
+final class BaselineFinder implements MappingHistory {
   /**
    * The layouts that give a mapping's rules their saved meaning.
    *
@@ -33,25 +36,94 @@ final class BaselineFinder {
   }
 
   Baseline findBaseline(Change.MappingChange mapping) {
-    long baselineVersion =
-        Revision.findVersionBeforeCreation(getHistory(Change.Kind.SUSPENSION, mapping.name()))
-            .orElse(version);
-    if (baselineVersion < state.getOldestVersion()) {
-      return new Baseline(Map.of(), false);
-    }
+    long baselineVersion = findBaselineVersion(mapping.name());
     Map<String, Layout> layouts = new HashMap<>();
     for (String peer : List.of(mapping.source(), mapping.target())) {
-      for (Revision revision : getHistory(Change.Kind.LAYOUT, peer)) {
-        // The keys of a layout in format version 1 are inferred, so they are no baseline.
-        if (revision.version() <= baselineVersion
-            && !revision.isFromFormat1()
-            && revision.change() instanceof Change.LayoutChange change
-            && change.layout() != null) {
-          layouts.put(peer, change.layout());
-        }
+      Layout layout = findLayout(peer, baselineVersion);
+      if (layout != null) {
+        layouts.put(peer, layout);
+      } else if (baselineVersion < state.getOldestVersion()) {
+        // A recovery or an earlier release has dropped it.
+        return new Baseline(Map.of(), false);
       }
     }
     return new Baseline(layouts, true);
+  }
+
+  @Override
+  public OptionalLong findIntactVersion(String mapping) {
+    return findChange(Change.Kind.SUSPENSION, mapping, version)
+                instanceof Change.SuspensionChange suspension
+            && !suspension.isAdvisory()
+        ? OptionalLong.empty()
+        : OptionalLong.of(findBaselineVersion(mapping));
+  }
+
+  @Override
+  public @Nullable Text findText(String mapping, long atVersion) {
+    Revision revision = findLastingRevision(getHistory(Change.Kind.MAPPING, mapping), atVersion);
+    if (revision == null || findChange(Change.Kind.SUSPENSION, mapping, atVersion) != null) {
+      return null;
+    }
+    Change.MappingChange change = (Change.MappingChange) revision.change();
+    String sql = Objects.requireNonNull(change.sql());
+    Layout source = findLayout(change.source(), atVersion);
+    Layout target = findLayout(change.target(), atVersion);
+    return source == null || target == null
+        ? null
+        : new Text(
+            sql,
+            source,
+            target,
+            revision.version() <= 1
+                || DeferredMappings.isDeferred(state, change.target(), mapping, sql));
+  }
+
+  /**
+   * Returns the revision of a mapping's {@code history} at {@code atVersion}. Returns null if that
+   * or a later one deletes or suspends the mapping, or if its ends have changed.
+   */
+  static @Nullable Revision findLastingRevision(List<Revision> history, long atVersion) {
+    for (Revision revision : history.reversed()) {
+      Change.MappingChange change = (Change.MappingChange) revision.change();
+      Change.MappingChange last = (Change.MappingChange) history.getLast().change();
+      if (change.isDeletion()
+          || change.isSuspended()
+          || !change.source().equals(last.source())
+          || !change.target().equals(last.target())) {
+        return null;
+      }
+      if (revision.version() <= atVersion) {
+        return revision;
+      }
+    }
+    return null;
+  }
+
+  private long findBaselineVersion(String mapping) {
+    return Revision.findVersionBeforeCreation(getHistory(Change.Kind.SUSPENSION, mapping))
+        .orElse(version);
+  }
+
+  /** The keys of a layout in format version 1 are inferred, so they are no baseline. */
+  private @Nullable Layout findLayout(String peer, long atVersion) {
+    Revision revision = findRevision(Change.Kind.LAYOUT, peer, atVersion);
+    return revision == null || revision.isFromFormat1()
+        ? null
+        : ((Change.LayoutChange) revision.change()).layout();
+  }
+
+  /** Returns null for a deletion too. */
+  private @Nullable Change findChange(Change.Kind kind, String name, long atVersion) {
+    Revision revision = findRevision(kind, name, atVersion);
+    return revision == null || revision.change().isDeletion() ? null : revision.change();
+  }
+
+  private @Nullable Revision findRevision(Change.Kind kind, String name, long atVersion) {
+    return getHistory(kind, name).reversed().stream()
+        .filter(revision -> revision.version() <= atVersion)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<Revision> getHistory(Change.Kind kind, String name) {

@@ -24,6 +24,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.state.BaselineFinder.Baseline;
 import org.peerquery.sql.FittedMapping;
 import org.peerquery.sql.MappingParser;
+import org.peerquery.sql.RetainedLinks;
 
 /**
  * Compiles versions of a {@link RegistryState}. A mapping is parsed again only if its text or the
@@ -31,6 +32,7 @@ import org.peerquery.sql.MappingParser;
  * thread-safe.
  */
 public final class GraphCompiler {
+  private final RetainedLinks retainedLinks = new RetainedLinks();
   private Map<String, CompiledMapping> cache = new HashMap<>();
 
   /** Parses a new text against the current layouts of {@code state}, or throws its error. */
@@ -76,6 +78,11 @@ public final class GraphCompiler {
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
     return compileGraph(state, version, version, new BaselineFinder(state, version), Set.of());
+  }
+
+  /** Returns {@code graph}, a version of {@code state}, as queries see it. */
+  public MappingGraph addRetainedLinks(RegistryState state, MappingGraph graph) {
+    return retainedLinks.addLinks(graph, new BaselineFinder(state, graph.version()));
   }
 
   /**

@@ -26,7 +26,8 @@ import org.peerquery.transport.Member;
 /**
  * Every retained version of the registry, as one immutable list of revisions in version order. The
  * value of a key at version N is that of its last revision up to N. Of the revisions up to {@link
- * #getOldestVersion}, only those in force at that version remain.
+ * #getOldestVersion}, only those in force at that version remain, and those that its broken
+ * mappings need.
  *
  * <p>The list is a function of {@code version} and {@code oldestVersion}, so it is the same in
  * every process. Applying a delta copies references, in time linear in the number of revisions.
@@ -152,7 +153,7 @@ public final class RegistryState {
                   delta.version(),
                   delta.oldestVersion(),
                   delta.directoryVersion(),
-                  dropHistory(nextRevisions, delta.oldestVersion())))
+                  HistoryCompactor.dropHistory(nextRevisions, delta.oldestVersion())))
           .replaceManifests(nextManifests);
     }
     LinkedHashMap<Change.Key, Revision> nextLastRevisions = new LinkedHashMap<>(lastRevisions);
@@ -386,9 +387,16 @@ public final class RegistryState {
           .filter(revision -> !revision.change().isDeletion())
           .toList();
     }
-    return dropHistory(revisions, atVersion).stream()
-        .filter(revision -> revision.version() <= atVersion)
-        .toList();
+    Set<Change.Key> seenKeys = HashSet.newHashSet(revisions.size());
+    List<Revision> inForce = new ArrayList<>();
+    for (Revision revision : revisions.reversed()) {
+      if (revision.version() <= atVersion
+          && seenKeys.add(revision.change().getKey())
+          && !revision.change().isDeletion()) {
+        inForce.add(revision);
+      }
+    }
+    return List.copyOf(inForce.reversed());
   }
 
   /** Returns the retained revisions of {@code key} up to {@code atVersion}, oldest first. */
@@ -418,19 +426,6 @@ public final class RegistryState {
 
   private static long countReplacedBytes(@Nullable Revision replaced) {
     return replaced == null || replaced.change().isDeletion() ? 0 : replaced.estimateByteCount();
-  }
-
-  /** Drops the revisions that no version from {@code firstVersion} on needs. */
-  private static List<Revision> dropHistory(List<Revision> revisions, long firstVersion) {
-    Set<Change.Key> seenKeys = HashSet.newHashSet(revisions.size());
-    List<Revision> kept = new ArrayList<>(revisions.size());
-    for (Revision revision : revisions.reversed()) {
-      if (revision.version() > firstVersion
-          || (seenKeys.add(revision.change().getKey()) && !revision.change().isDeletion())) {
-        kept.add(revision);
-      }
-    }
-    return kept.reversed();
   }
 
   private static List<Member> listMembers(Collection<Revision> lastRevisions) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
@@ -17,9 +18,11 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.DeferredMappings;
@@ -125,7 +128,49 @@ final class MappingValidator {
         throw new PeerQueryException(ErrorCode.INVALID_MAPPING, problem);
       }
     }
+    checkRetainedLinks(state, changes, graph, previous);
     return new Proposal(changes, warnings);
+  }
+
+  /** Repeats the checks of an edit with the rules that relay rows through retained layouts. */
+  private void checkRetainedLinks(
+      RegistryState state, List<Change> changes, MappingGraph graph, MappingGraph previous) {
+    GraphCompiler warm = awaitCompiler();
+    MappingGraph linked = warm.addRetainedLinks(state.appendVersion("", 0, 0, changes), graph);
+    MappingGraph previousLinked = warm.addRetainedLinks(state, previous);
+    if (linked.departedPeers().equals(graph.departedPeers())) {
+      return;
+    }
+    // A new cycle can also consist of a saved mapping and the copies of others.
+    Set<String> editedNames =
+        changes.stream().map(change -> change.getKey().name()).collect(Collectors.toSet());
+    List<String> names =
+        linked.mappings().values().stream()
+            .filter(each -> editedNames.contains(RetainedNames.removeSuffixes(each.name())))
+            .filter(each -> !isRetainedAgain(each, previousLinked))
+            .map(Mapping::name)
+            .toList();
+    try {
+      graphValidator.checkEdit(linked, names, previousLinked);
+    } catch (PeerQueryException e) {
+      throw new PeerQueryException(
+          e.getCode(),
+          RetainedNames.removeSuffixes(String.valueOf(e.getMessage()))
+              + "\nThis includes the last intact rules of broken mappings, which still relay rows; repair or suspend those first",
+          e);
+    }
+  }
+
+  /** A repair leaves the earlier rules in force at a retained layout, under another name. */
+  private static boolean isRetainedAgain(Mapping mapping, MappingGraph previous) {
+    String savedName = RetainedNames.removeSuffixes(mapping.name());
+    return RetainedNames.isRetained(mapping.name())
+        && previous.mappings().values().stream()
+            .anyMatch(
+                each ->
+                    RetainedNames.removeSuffixes(each.name()).equals(savedName)
+                        && RetainedNames.isRetained(each.name())
+                        && each.rules().equals(mapping.rules()));
   }
 
   /** Each coordinator keeps about 1.5 KB for each alternative, far more than its text takes. */

@@ -226,7 +226,7 @@ class MappingChangeTest {
         .singleElement()
         .asString()
         .contains("'link'", "title");
-    MappingGraph broken = jena.getCurrentGraph(createDeadline()).join();
+    MappingGraph broken = jena.getCurrentGraph(createDeadline()).join().removeRetainedLinks();
     assertThat(broken.mappings()).isEmpty();
     assertThat(broken.brokenMappings().get("link").source()).isEqualTo("bonn");
     assertThat(jena.getLayout("bonn", OptionalLong.of(version), createDeadline()).join())
@@ -240,7 +240,8 @@ class MappingChangeTest {
   void breaksAReinterpretedRuleUntilTheLayoutIsRestoredOrTheMappingIsSaved() {
     Layout original = TestLayouts.parseLayout("letter: sender, addressee");
     Layout reordered = TestLayouts.parseLayout("letter: addressee, sender");
-    Supplier<MappingGraph> graph = () -> jena.getCurrentGraph(createDeadline()).join();
+    Supplier<MappingGraph> graph =
+        () -> jena.getCurrentGraph(createDeadline()).join().removeRetainedLinks();
     String sql = "INSERT INTO jena.letter (sender, addressee) SELECT * FROM bonn.letter";
     bonn.publishLayout(original, createDeadline()).join();
     jena.publishLayout(original, createDeadline()).join();
@@ -266,10 +267,14 @@ class MappingChangeTest {
     Layout layoutWithKind = new Layout(List.of(new Table("letter", columns)));
     bonn.publishLayout(layoutWithKind, createDeadline()).join();
     putAtJena(oneWaySql, NO_VERSION).join();
-    bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
-    network.putEdit("jena", "bonn", 0);
+    bonn.publishLayout(TestLayouts.parseLayout("letter: title, note"), createDeadline()).join();
+    // It does not fit the retained layout, so it closes no cycle yet.
+    String reverseSql =
+        "INSERT INTO bonn.letter (title, note) SELECT title, 'copy' FROM jena.letter";
+    bonn.putMapping("jena_to_bonn", reverseSql, NO_VERSION, createDeadline()).join();
 
-    SavedChange repaired = bonn.publishLayout(layoutWithKind, createDeadline()).join();
+    Layout repairedLayout = TestLayouts.parseLayout("letter: title, kind, note");
+    SavedChange repaired = bonn.publishLayout(repairedLayout, createDeadline()).join();
     assertThat(repaired.warnings()).singleElement().asString().contains("'link'", "cycle");
     assertFails(putAtJena(oneWaySql, NO_VERSION), ErrorCode.INVALID_MAPPING);
 
@@ -277,7 +282,7 @@ class MappingChangeTest {
     putAtJena(oneWaySql, NO_VERSION).join();
     assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
     MappingGraph suspended = jena.getGraph(repaired.version(), createDeadline()).join();
-    assertThat(suspended.getLayout("bonn")).isEqualTo(layoutWithKind);
+    assertThat(suspended.getLayout("bonn")).isEqualTo(repairedLayout);
     assertThat(suspended.mappings()).containsOnlyKeys("jena_to_bonn");
     assertThat(suspended.brokenMappings().get("link").problem()).contains("jena_to_bonn");
   }

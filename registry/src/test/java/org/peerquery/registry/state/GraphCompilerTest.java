@@ -22,7 +22,7 @@ final class GraphCompilerTest {
   }
 
   @Test
-  void breaksTheWholeMappingOnceItsBaselineLeavesTheHistory() {
+  void breaksTheWholeMappingIfARecoveryHasDroppedItsBaseline() {
     RegistryState state =
         RegistryState.createInitial(1, List.of())
             .appendVersion(

@@ -259,6 +259,22 @@ final class MappingValidatorTest {
   }
 
   @Test
+  void refusesAConflictWithTheLastIntactRulesOfABrokenMapping() {
+    loadMappings(Map.of("ba", formatCopy("b", "a", PARTIES) + " WHERE mark <> ''"));
+    loadMappings(
+        Map.of(
+            "ab",
+            formatCopy("a", "b", PARTIES)
+                .replace("(title", "(mark, title")
+                .replace("SELECT", "SELECT mark,")));
+    changeLayout("b", RENAMED_LAYOUT);
+    assertThatThrownBy(
+            () -> applyMappings("a", Map.of("ba", formatCopy("b", "a", SWAPPED_PARTIES))))
+        .hasMessageContainingAll("round_trip", "last intact rules")
+        .hasMessageNotContaining("retained");
+  }
+
+  @Test
   void restoredMappingStaysBrokenWhileItWouldCloseARefusedCycle() {
     loadMappings(Map.of("ab", formatCopy("a", "b", PARTIES) + " WHERE mark <> ''"));
     changeLayout("a", RENAMED_LAYOUT);

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.security.Secrets;
 import org.peerquery.wire.Messages;
@@ -55,7 +56,8 @@ public final class NameIndex {
     }
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     for (String name : names) {
-      byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(name);
+      byte[] escaped =
+          JsonStringEncoder.getInstance().quoteAsUTF8(RetainedNames.removeSuffixes(name));
       text.write('"');
       text.writeBytes(escaped);
       text.write('"');
