@@ -33,9 +33,16 @@ A voter of the previous release still drops them. If 12 MiB of history are repla
 
 ## Results
 
-30 generated members on a machine with a load average near 60, 10 queries a second, 8 s after each rename, every answer checked:
+30 generated members on a shared machine, 10 queries a second for 8 s after each rename. One run each, at a load average near 60 before and over 100 after. No answer was wrong.
 
-RESULTS
+| Renamed at | Build | Covered; `layout_changed` in one answer | Answers that list a healthy member | 503 |
+| --- | --- | --- | --- | --- |
+| The hub, 13 links | 597893b4 | 0; 30 | 75 of 75 | 0 |
+| | Now | 28; 1 | 0 of 54 | 12, all in the first 2.5 s |
+| A member with 4 links | 597893b4 | 0; 30 | 67 of 68 | 0 |
+| | Now | 28; 1 | 0 of 85 | 0 |
+
+The 503s were timeouts while the coordinators loaded the new version. The run without a fault had one too, so the load and the larger graph are not told apart.
 
 `RetainedLayoutTest` renames and repairs at random in six members, and compares each asker's rows with the first version's and with the reference evaluator. 60 seeds passed.
 It found the remaining gap: if both ends of a mapping have changed and it is repaired, no text fits one old and one new layout. Continuing in the neighbour's old layout would need the history of the neighbour's neighbours, and was not built.
