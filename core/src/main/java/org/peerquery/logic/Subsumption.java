@@ -16,7 +16,12 @@ import org.peerquery.model.Row;
 /** Removes the rows that add no fact to a set of rows. */
 public final class Subsumption {
   /** Up to here, comparing all pairs is faster than hashing a projection for each NULL pattern. */
-  private static final int MAX_PAIRWISE_ROW_COUNT = 2048;
+  private static final int MAX_PAIRWISE_ROW_COUNT = 512;
+
+  /** Up to here, comparing all pairs is faster than an index of the cells. */
+  private static final int MAX_UNINDEXED_ROW_COUNT = 2048;
+
+  private static final int DEADLINE_CHECK_INTERVAL = 256;
 
   private Subsumption() {}
 
@@ -37,37 +42,101 @@ public final class Subsumption {
     if (rows instanceof Set && rows.stream().allMatch(Subsumption::isFullyKnown)) {
       return new ArrayList<>(rows);
     }
-    if (rows.size() <= MAX_PAIRWISE_ROW_COUNT) {
-      return removePairwise(
-          new ArrayList<>(rows instanceof Set ? rows : new LinkedHashSet<>(rows)));
+    List<Row> distinctRows =
+        new ArrayList<>(rows instanceof Set ? rows : new LinkedHashSet<>(rows));
+    if (distinctRows.size() <= MAX_PAIRWISE_ROW_COUNT) {
+      return removePairwise(distinctRows);
     }
     Map<BitSet, List<Row>> rowsByKnownColumns = new HashMap<>();
-    for (Row row : rows) {
+    for (Row row : distinctRows) {
       rowsByKnownColumns.computeIfAbsent(findKnownColumns(row), _ -> new ArrayList<>()).add(row);
     }
-    Set<Row> kept = new LinkedHashSet<>(rows);
-    rowsByKnownColumns.getOrDefault(new BitSet(), List.of()).forEach(kept::remove);
-    if (rowsByKnownColumns.size() > MAX_PROJECTED_PATTERN_COUNT) {
-      return removeByRarestCell(kept, deadlineCheck);
+    // At most one of the distinct rows has no known cell.
+    distinctRows.removeAll(rowsByKnownColumns.getOrDefault(new BitSet(), List.of()));
+    rowsByKnownColumns.remove(new BitSet());
+    if (rowsByKnownColumns.size() <= MAX_PROJECTED_PATTERN_COUNT) {
+      return removeByProjection(distinctRows, rowsByKnownColumns, deadlineCheck);
     }
+    return distinctRows.size() <= MAX_UNINDEXED_ROW_COUNT
+        ? removePairwise(distinctRows)
+        : removeByRarestCell(distinctRows, deadlineCheck);
+  }
+
+  /**
+   * Looks up each row's projection on each smaller NULL pattern. A row's hash is the sum of those
+   * of its known cells, so a projection is hashed without being built.
+   */
+  private static List<Row> removeByProjection(
+      List<Row> rows, Map<BitSet, List<Row>> rowsByKnownColumns, Runnable deadlineCheck) {
+    // A used slot holds a hash in its high half, and the row's index plus 1 in its low half.
+    long[] slots = new long[4 * Integer.highestOneBit(rows.size())];
+    int mask = slots.length - 1;
+    int[] cellHashes = new int[rows.getFirst().size()];
+    for (int index = 0; index < rows.size(); index++) {
+      int hash = hashCells(rows.get(index), cellHashes);
+      int slot = hash & mask;
+      for (int step = 1; slots[slot] != 0; step++) {
+        slot = (slot + step) & mask;
+      }
+      slots[slot] = (long) hash << Integer.SIZE | (index + 1);
+    }
+    @Nullable Row[] kept = rows.toArray(Row[]::new);
     rowsByKnownColumns.forEach(
         (known, subsumingRows) -> {
-          for (BitSet subset : rowsByKnownColumns.keySet()) {
-            deadlineCheck.run();
-            if (isProperSubset(subset, known)) {
-              for (Row row : subsumingRows) {
-                kept.remove(projectRow(row, subset));
+          int[][] subsets =
+              rowsByKnownColumns.keySet().stream()
+                  .filter(subset -> isProperSubset(subset, known))
+                  .map(subset -> subset.stream().toArray())
+                  .toArray(int[][]::new);
+          for (int index = 0; subsets.length > 0 && index < subsumingRows.size(); index++) {
+            if (index % DEADLINE_CHECK_INTERVAL == 0) {
+              deadlineCheck.run();
+            }
+            Row row = subsumingRows.get(index);
+            hashCells(row, cellHashes);
+            for (int[] columns : subsets) {
+              int hash = 0;
+              for (int column : columns) {
+                hash += cellHashes[column];
+              }
+              for (int slot = hash & mask, step = 1;
+                  slots[slot] != 0;
+                  slot = (slot + step++) & mask) {
+                int otherIndex = (int) slots[slot] - 1;
+                Row other = (int) (slots[slot] >>> Integer.SIZE) == hash ? kept[otherIndex] : null;
+                if (other != null && hasKnownCellsOf(row, other) && !row.equals(other)) {
+                  kept[otherIndex] = null;
+                }
               }
             }
           }
         });
-    return new ArrayList<>(kept);
+    List<Row> keptRows = new ArrayList<>(kept.length);
+    for (Row row : kept) {
+      if (row != null) {
+        keptRows.add(row);
+      }
+    }
+    return keptRows;
+  }
+
+  /** Fills {@code cellHashes}, with 0 for NULL, and returns their sum. */
+  private static int hashCells(Row row, int[] cellHashes) {
+    int sum = 0;
+    for (int column = 0; column < cellHashes.length; column++) {
+      Object cell = row.get(column);
+      long mixed =
+          cell == null ? 0 : ((long) cell.hashCode() << 16 | (column + 1)) * 0x9E3779B97F4A7C15L;
+      cellHashes[column] = (int) ((mixed ^ mixed >>> 32) * 0xBF58476D1CE4E5B9L >>> 32);
+      sum += cellHashes[column];
+    }
+    return sum;
   }
 
   /** Compares each row only with those that share its rarest known cell. */
-  private static List<Row> removeByRarestCell(Set<Row> rows, Runnable deadlineCheck) {
+  private static List<Row> removeByRarestCell(List<Row> rows, Runnable deadlineCheck) {
     IdentityHashMap<Row, List<Row>> candidates = new IdentityHashMap<>();
-    for (int column = rows.iterator().next().size() - 1; column >= 0; column--) {
+    for (int column = rows.getFirst().size() - 1; column >= 0; column--) {
       deadlineCheck.run();
       Map<Object, List<Row>> rowsByCell = new HashMap<>();
       for (Row row : rows) {
@@ -158,14 +227,10 @@ public final class Subsumption {
   }
 
   private static boolean isProperSubset(BitSet subset, BitSet superset) {
-    return subset.cardinality() < superset.cardinality() && subset.stream().allMatch(superset::get);
-  }
-
-  private static Row projectRow(Row row, BitSet columns) {
-    @Nullable Object[] cells = new Object[row.size()];
-    for (int column = 0; column < cells.length; column++) {
-      cells[column] = columns.get(column) ? row.get(column) : null;
+    int column = subset.nextSetBit(0);
+    while (column >= 0 && superset.get(column)) {
+      column = subset.nextSetBit(column + 1);
     }
-    return new Row(cells);
+    return column < 0 && !subset.equals(superset);
   }
 }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class Row {
   private final @Nullable Object[] cells;
 
+  /** 0 until computed. It fills the padding of the object, and a race only computes it again. */
+  private int hash;
+
   /** Takes ownership of {@code cells}. */
   public Row(@Nullable Object[] cells) {
     this.cells = cells;
@@ -45,7 +48,12 @@ public final class Row {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(cells);
+    int known = hash;
+    if (known == 0) {
+      known = Arrays.hashCode(cells);
+      hash = known;
+    }
+    return known;
   }
 
   @Override

@@ -15,20 +15,30 @@ import org.peerquery.rewrite.JoinPlan.Component;
 final class Bindings {
   private Bindings() {}
 
+  /** Returns the variable of each column, or its bitwise complement if an earlier column has it. */
+  static int[] encodeVariables(Component component) {
+    List<Integer> variables = component.variables();
+    int[] codes = new int[variables.size()];
+    for (int column = 0; column < codes.length; column++) {
+      int variable = variables.get(column);
+      codes[column] = variables.indexOf(variable) < column ? ~variable : variable;
+    }
+    return codes;
+  }
+
   /**
    * Assigns the cells of {@code row} to their variables, and returns whether repeated variables
    * agree.
    */
-  static boolean bindRow(Component component, Row row, @Nullable Object[] values) {
-    List<Integer> variables = component.variables();
-    for (int column = 0; column < variables.size(); column++) {
+  static boolean bindRow(int[] variableCodes, Row row, @Nullable Object[] values) {
+    for (int column = 0; column < variableCodes.length; column++) {
       Object cell = row.get(column);
-      int variable = variables.get(column);
-      if (variables.indexOf(variable) < column
-          && (cell == null || !cell.equals(values[variable]))) {
+      int code = variableCodes[column];
+      if (code >= 0) {
+        values[code] = cell;
+      } else if (cell == null || !cell.equals(values[~code])) {
         return false;
       }
-      values[variable] = cell;
     }
     return true;
   }
@@ -67,6 +77,9 @@ final class Bindings {
 
   /** Returns null if a term is NULL, which joins with nothing. */
   static @Nullable List<Object> evaluateKey(List<Term> terms, @Nullable Object[] values) {
+    if (terms.isEmpty()) {
+      return List.of();
+    }
     List<Object> key = new ArrayList<>(terms.size());
     for (Term term : terms) {
       Object value = Terms.evaluateTerm(term, values);

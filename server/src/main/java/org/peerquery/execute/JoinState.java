@@ -136,7 +136,9 @@ final class JoinState {
             execution, join, listOthers(component), nextBound, nextPending, new SourcedRows());
     BitSet liveVariables = next.findLiveVariables();
     List<JoinKey> keys = listKeys(component, boundVariables);
-    Map<List<Object>, List<Map.Entry<Row, BitSet>>> rowsByKey = indexRows(component, rows, keys);
+    int[] variableCodes = Bindings.encodeVariables(component);
+    Map<List<Object>, List<Map.Entry<Row, BitSet>>> rowsByKey =
+        indexRows(variableCodes, rows, keys);
     List<Term> boundSides = keys.stream().map(JoinKey::boundSide).toList();
     Set<Row> unsourcedRows = findUnsourcedRows(component);
     long pairCount = 0;
@@ -147,7 +149,7 @@ final class JoinState {
           key == null
               ? List.<Map.Entry<Row, BitSet>>of()
               : rowsByKey.getOrDefault(key, List.of())) {
-        Bindings.bindRow(component, match.getKey(), values);
+        Bindings.bindRow(variableCodes, match.getKey(), values);
         if (Bindings.testConstraints(decidable, values)) {
           next.bindings.addRow(
               Bindings.keepVariables(values, liveVariables),
@@ -220,13 +222,13 @@ final class JoinState {
   }
 
   private Map<List<Object>, List<Map.Entry<Row, BitSet>>> indexRows(
-      Component component, SourcedRows rows, List<JoinKey> keys) {
+      int[] variableCodes, SourcedRows rows, List<JoinKey> keys) {
     List<Term> componentSides = keys.stream().map(JoinKey::componentSide).toList();
     Map<List<Object>, List<Map.Entry<Row, BitSet>>> rowsByKey = new HashMap<>();
     @Nullable Object[] values = new Object[join.variableCount()];
     for (Map.Entry<Row, BitSet> row : rows.getEntries()) {
       List<Object> key =
-          Bindings.bindRow(component, row.getKey(), values)
+          Bindings.bindRow(variableCodes, row.getKey(), values)
               ? Bindings.evaluateKey(componentSides, values)
               : null;
       if (key != null) {
