@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,24 +17,31 @@ import org.peerquery.rewrite.unfold.Workspace;
 
 /** Gives each member that a plan does not involve the reason for that. Used once. */
 final class ExclusionFinder {
-  private static final Exclusion NO_PATH =
-      new Exclusion(
-          Exclusion.Reason.NO_PATH,
-          null,
-          "no sequence of mappings leads to the asking peer",
-          List.of());
+  private static final Cause NO_PATH =
+      () ->
+          new Exclusion(
+              Exclusion.Reason.NO_PATH,
+              null,
+              "no sequence of mappings leads to the asking peer",
+              List.of());
   private static final String UNSATISFIABLE =
       "no stored row can satisfy both the query's conditions and those of the mappings";
 
-  private record Visit(int peerIndex, Exclusion cause) {}
+  /** Many causes reach no excluded peer, so their text is written on demand. */
+  private interface Cause {
+    /** Returns an exclusion without peers. */
+    Exclusion explainCause();
+  }
+
+  private record Visit(int peerIndex, Cause cause) {}
 
   private final CompiledGraph graph;
   private final BitSet involvedPeers = new BitSet();
-  private final @Nullable Exclusion[] causes;
+  private final @Nullable Cause[] causes;
 
   private ExclusionFinder(CompiledGraph graph, Collection<GoalPlan> plans) {
     this.graph = graph;
-    causes = new Exclusion[graph.getPeerCount()];
+    causes = new Cause[graph.getPeerCount()];
     for (GoalPlan plan : plans) {
       plan.subqueries().forEach(subquery -> involvedPeers.set(graph.getPeerIndex(subquery.peer())));
       plan.unplanned().forEach(peer -> involvedPeers.set(graph.getPeerIndex(peer.peer())));
@@ -60,19 +68,24 @@ final class ExclusionFinder {
         stops.stream()
             .filter(stop -> hidesUninvolvedPeer(stop.edge().source().getPeerIndex()))
             .toList();
-    spreadCauses(hidingStops, stop -> stop.findFilter(workspace));
-    spreadCauses(hidingStops, stop -> stop.explainUnmapped(graph.getGraph()));
+    spreadCauses(
+        hidingStops,
+        stop -> {
+          Exclusion filter = stop.findFilter(workspace);
+          return filter == null ? null : () -> filter;
+        });
+    spreadCauses(hidingStops, stop -> () -> stop.explainUnmapped(graph.getGraph()));
   }
 
   /**
    * Gives each peer without a cause that of the nearest stop. It calls {@code explainer} only for a
    * stop that a peer's cause may come from.
    */
-  private void spreadCauses(List<Stop> stops, Function<Stop, @Nullable Exclusion> explainer) {
+  private void spreadCauses(List<Stop> stops, Function<Stop, @Nullable Cause> explainer) {
     ArrayDeque<Visit> pending = new ArrayDeque<>();
     for (Stop stop : stops) {
       int source = stop.edge().source().getPeerIndex();
-      Exclusion cause = causes[source] == null ? explainer.apply(stop) : null;
+      Cause cause = causes[source] == null ? explainer.apply(stop) : null;
       if (cause != null) {
         causes[source] = cause;
         pending.add(new Visit(source, cause));
@@ -103,7 +116,8 @@ final class ExclusionFinder {
   private void blameConditions(int askerIndex) {
     BitSet seen = new BitSet();
     seen.set(askerIndex);
-    causes[askerIndex] = new Exclusion(Exclusion.Reason.FILTERED, null, UNSATISFIABLE, List.of());
+    causes[askerIndex] =
+        () -> new Exclusion(Exclusion.Reason.FILTERED, null, UNSATISFIABLE, List.of());
     ArrayDeque<Integer> pending = new ArrayDeque<>(List.of(askerIndex));
     for (Integer target = pending.poll(); target != null; target = pending.poll()) {
       for (CompiledGraph.Edge edge : graph.listIncomingEdges(target)) {
@@ -112,8 +126,9 @@ final class ExclusionFinder {
           seen.set(source);
           pending.add(source);
           if (causes[source] == null) {
+            String mapping = edge.mapping();
             causes[source] =
-                new Exclusion(Exclusion.Reason.FILTERED, edge.mapping(), UNSATISFIABLE, List.of());
+                () -> new Exclusion(Exclusion.Reason.FILTERED, mapping, UNSATISFIABLE, List.of());
           }
         }
       }
@@ -126,7 +141,8 @@ final class ExclusionFinder {
   }
 
   private List<Exclusion> groupPeers() {
-    Map<Exclusion, List<String>> peersByCause = new LinkedHashMap<>();
+    Map<Exclusion, List<String>> peersByExclusion = new LinkedHashMap<>();
+    Map<Cause, List<String>> peersByCause = new HashMap<>();
     for (int index = involvedPeers.nextClearBit(0);
         index < causes.length;
         index = involvedPeers.nextClearBit(index + 1)) {
@@ -134,12 +150,14 @@ final class ExclusionFinder {
       if (!graph.getGraph().departedPeers().contains(peer)) {
         peersByCause
             .computeIfAbsent(
-                Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
+                Objects.requireNonNullElse(causes[index], NO_PATH),
+                cause ->
+                    peersByExclusion.computeIfAbsent(cause.explainCause(), _ -> new ArrayList<>()))
             .add(peer);
       }
     }
     List<Exclusion> exclusions = new ArrayList<>();
-    peersByCause.forEach(
+    peersByExclusion.forEach(
         (cause, peers) ->
             exclusions.add(new Exclusion(cause.reason(), cause.mapping(), cause.detail(), peers)));
     return List.copyOf(exclusions);

@@ -1,8 +1,12 @@
 package org.peerquery.execute;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.RandomAccess;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
 
@@ -15,8 +19,12 @@ public final class Coverage {
   }
 
   public static Coverage collectCoverage(QueryPlan plan) {
+    Collection<GoalPlan> goalPlans = plan.goalPlans().values();
+    if (goalPlans.size() == 1 && goalPlans.iterator().next().unplanned().isEmpty()) {
+      return new Coverage(listPeers(goalPlans.iterator().next()));
+    }
     List<String> names = new ArrayList<>();
-    for (GoalPlan goalPlan : plan.goalPlans().values()) {
+    for (GoalPlan goalPlan : goalPlans) {
       goalPlan.subqueries().forEach(subquery -> names.add(subquery.peer()));
       goalPlan.unplanned().forEach(peer -> names.add(peer.peer()));
     }
@@ -29,6 +37,29 @@ public final class Coverage {
       }
     }
     return new Coverage(peers);
+  }
+
+  /** Returns a view of the peer of each subquery, which is sorted. */
+  public static List<String> listPeers(GoalPlan plan) {
+    return new SubqueryPeers(plan.subqueries());
+  }
+
+  private static final class SubqueryPeers extends AbstractList<String> implements RandomAccess {
+    private final List<PeerSubquery> subqueries;
+
+    SubqueryPeers(List<PeerSubquery> subqueries) {
+      this.subqueries = subqueries;
+    }
+
+    @Override
+    public String get(int index) {
+      return subqueries.get(index).peer();
+    }
+
+    @Override
+    public int size() {
+      return subqueries.size();
+    }
   }
 
   /** Returns the names of the peers, sorted. */

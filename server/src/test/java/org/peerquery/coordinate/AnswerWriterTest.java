@@ -91,6 +91,8 @@ final class AnswerWriterTest {
     for (int round = 0; round < 200; round++) {
       Scenario scenario = new Scenario(1 + random.nextInt(40), random.nextInt(200));
       for (CoverageForm form : List.of(FULL, COMPACT)) {
+        // The second answer reuses the tree of the first, and must not list its sources' paths.
+        scenario.sources.removeIf(_ -> random.nextInt(4) == 0);
         JsonNode answer = Json.MAPPER.readTree(scenario.writeBody(form, false));
         Map<String, Set<List<String>>> pathsByPeer = new HashMap<>();
         for (String field : List.of("covered", "unreached")) {
@@ -316,7 +318,8 @@ final class AnswerWriterTest {
         for (PeerSubquery subquery : use.plan().subqueries()) {
           if (sources.contains(subquery.peer())) {
             paths.addAll(subquery.paths());
-          } else if (witnessedPeers.add(subquery.peer())) {
+          }
+          if (witnessedPeers.add(subquery.peer())) {
             paths.add(subquery.getWitnessPath());
           }
         }

@@ -1,22 +1,23 @@
 package org.peerquery.coordinate.coverage;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.peerquery.execute.Coverage;
 import org.peerquery.execute.RootUse;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto;
-import org.peerquery.rewrite.GoalPlan;
-import org.peerquery.rewrite.QueryPlan;
 
 /**
- * Merges the paths of a plan into the tree that {@link PathTree} decodes: all paths of each source,
- * and one of any other peer. It visits each {@link MappingPath.Step} once, however many paths share
- * it. Used once.
+ * Merges the paths of a plan into the tree that {@link PathTree} decodes. An instance holds one
+ * path of each peer, which depends only on the plan. Each answer adds all paths of its sources to a
+ * copy. Immutable once built, and refers to no plan.
  */
 public final class CoverageEncoder {
   private static final int ROOT = 0;
@@ -24,36 +25,61 @@ public final class CoverageEncoder {
   /** The root is no child, so its index ends a list of children. */
   private static final int NO_CHILD = ROOT;
 
-  private final NameIndex names;
-  private final Set<String> sources;
-  private final BitSet witnessedPeers = new BitSet();
-
-  /** The nodes of the steps of one use, whose paths have one start. */
-  private IdentityHashMap<MappingPath, Integer> nodesByStep = new IdentityHashMap<>();
-
-  private int nodeCount = 1;
+  private int nodeCount;
 
   /** For each node, its code in the message without the flags that give the tree's shape. */
-  private int[] codes = new int[64];
+  private int[] codes;
 
-  private int[] firstChildren = new int[codes.length];
-  private int[] nextSiblings = new int[codes.length];
+  private int[] firstChildren;
+  private int[] nextSiblings;
 
-  private CoverageEncoder(NameIndex names, Set<String> sources) {
-    this.names = names;
-    this.sources = sources;
+  /** Lists the witness path of each peer with a subquery, and the path of each unplanned peer. */
+  public CoverageEncoder(NameIndex names, List<RootUse> uses) {
+    nodeCount = 1;
+    codes = new int[64];
+    firstChildren = new int[codes.length];
+    nextSiblings = new int[codes.length];
+    Set<String> witnessedPeers = new HashSet<>();
+    for (RootUse use : uses) {
+      UsePaths paths = new UsePaths(names, use, use.plan().subqueries().size());
+      for (PeerSubquery subquery : use.plan().subqueries()) {
+        if (uses.size() == 1 || witnessedPeers.add(subquery.peer())) {
+          paths.addPath(subquery.getWitnessPath());
+        }
+      }
+      use.plan().unplanned().forEach(peer -> paths.addPath(peer.path()));
+    }
+    resizeArrays(nodeCount);
   }
 
-  public static ServiceProto.Coverage encodeCoverage(
+  private CoverageEncoder(CoverageEncoder original) {
+    nodeCount = original.nodeCount;
+    codes = original.codes;
+    firstChildren = original.firstChildren;
+    nextSiblings = original.nextSiblings;
+    resizeArrays(2 * nodeCount);
+  }
+
+  /** {@code names} and {@code uses} must be those that this was built from. */
+  public ServiceProto.Coverage encodeCoverage(
       NameIndex names,
+      List<RootUse> uses,
       String asker,
-      QueryPlan plan,
       Set<String> sources,
       Map<String, UnreachedReason> unreached) {
-    CoverageEncoder encoder = new CoverageEncoder(names, sources);
-    RootUse.listUses(plan).forEach(encoder::addUse);
+    CoverageEncoder tree = new CoverageEncoder(this);
+    for (RootUse use : uses) {
+      UsePaths paths = tree.new UsePaths(names, use, 8 * sources.size());
+      List<String> peers = Coverage.listPeers(use.plan());
+      for (String source : sources) {
+        int index = Collections.binarySearch(peers, source);
+        if (index >= 0) {
+          use.plan().subqueries().get(index).paths().forEach(paths::addPath);
+        }
+      }
+    }
     var coverage = names.createCoverage().setAsker(names.getPeerIndex(asker));
-    encoder.writeNodes(coverage);
+    tree.writeNodes(coverage);
     unreached.forEach(
         (peer, reason) ->
             coverage
@@ -62,48 +88,45 @@ public final class CoverageEncoder {
     return coverage.build();
   }
 
-  private void addUse(RootUse use) {
-    nodesByStep = new IdentityHashMap<>(0);
-    int start = findNode(ROOT, use.prefix());
-    nodesByStep = new IdentityHashMap<>(2 * use.plan().subqueries().size());
-    for (PeerSubquery subquery : use.plan().subqueries()) {
-      if (sources.contains(subquery.peer())) {
-        subquery.paths().forEach(path -> addPath(start, path));
-      } else if (markWitnessed(subquery.peer())) {
-        addPath(start, subquery.getWitnessPath());
+  /** Adds the paths of one use, and visits each step once, however many paths share it. */
+  private final class UsePaths {
+    private final NameIndex names;
+    private final IdentityHashMap<MappingPath, Integer> nodesByStep;
+    private final int start;
+
+    UsePaths(NameIndex names, RootUse use, int expectedPathCount) {
+      this.names = names;
+      nodesByStep = new IdentityHashMap<>(2 * expectedPathCount);
+      int node = ROOT;
+      for (MappingPath.Step step : use.prefix().listSteps()) {
+        node = findChild(node, names.getMappingRank(step.mapping()));
       }
+      start = node;
     }
-    for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
-      addPath(start, peer.path());
+
+    void addPath(MappingPath path) {
+      int node = findNode(path);
+      codes[node] |= PathTree.IS_LISTED;
+    }
+
+    /** Returns the node to which {@code path} leads, and adds the missing nodes. */
+    private int findNode(MappingPath path) {
+      if (!(path instanceof MappingPath.Step step)) {
+        return start;
+      }
+      Integer node = nodesByStep.get(step);
+      if (node == null) {
+        node = findChild(findNode(step.prefix()), names.getMappingRank(step.mapping()));
+        nodesByStep.put(step, node);
+      }
+      return node;
     }
   }
 
-  /** Returns false if an earlier use has given {@code peer} its path. */
-  private boolean markWitnessed(String peer) {
-    int peerIndex = names.getPeerIndex(peer);
-    boolean isFirst = !witnessedPeers.get(peerIndex);
-    witnessedPeers.set(peerIndex);
-    return isFirst;
-  }
-
-  private void addPath(int start, MappingPath path) {
-    int node = findNode(start, path);
-    codes[node] |= PathTree.IS_LISTED;
-  }
-
-  /**
-   * Returns the node to which {@code path} leads from {@code start}, and adds the missing nodes.
-   */
-  private int findNode(int start, MappingPath path) {
-    if (!(path instanceof MappingPath.Step step)) {
-      return start;
-    }
-    Integer node = nodesByStep.get(step);
-    if (node == null) {
-      node = findChild(findNode(start, step.prefix()), names.getMappingRank(step.mapping()));
-      nodesByStep.put(step, node);
-    }
-    return node;
+  private void resizeArrays(int capacity) {
+    codes = Arrays.copyOf(codes, capacity);
+    firstChildren = Arrays.copyOf(firstChildren, capacity);
+    nextSiblings = Arrays.copyOf(nextSiblings, capacity);
   }
 
   /** Keeps the children in the order of their ranks, which makes the codes more compressible. */
@@ -117,9 +140,7 @@ public final class CoverageEncoder {
       return next;
     }
     if (nodeCount == codes.length) {
-      codes = Arrays.copyOf(codes, 4 * nodeCount);
-      firstChildren = Arrays.copyOf(firstChildren, codes.length);
-      nextSiblings = Arrays.copyOf(nextSiblings, codes.length);
+      resizeArrays(4 * nodeCount);
     }
     codes[nodeCount] = rank << PathTree.FLAG_COUNT;
     nextSiblings[nodeCount] = next;

@@ -37,11 +37,17 @@ final class TextBuffer {
 
   /** Writes a {@code number} that is not negative. */
   void writeNumber(int number) {
-    int quotient = number / 10;
-    if (quotient > 0) {
-      writeNumber(quotient);
+    int end = position + 1;
+    for (long limit = 10; number >= limit; limit *= 10) {
+      end++;
     }
-    bytes[position++] = (byte) ('0' + number - 10 * quotient);
+    for (int index = end - 1, rest = number; index >= position; index--) {
+      // Divides by 10, for which C1 would emit a division.
+      int quotient = (int) ((rest * 0xCCCCCCCDL) >>> 35);
+      bytes[index] = (byte) ('0' + rest - 10 * quotient);
+      rest = quotient;
+    }
+    position = end;
   }
 
   /** Writes the comma between two elements, unless an array has just begun. */
