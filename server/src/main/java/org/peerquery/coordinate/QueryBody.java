@@ -49,15 +49,6 @@ record QueryBody(
     this(sql, params, timeoutMillis, version, coverageForm, List.of());
   }
 
-  QueryBody(
-      String sql,
-      List<@Nullable Object> params,
-      long timeoutMillis,
-      OptionalLong version,
-      boolean isCompact) {
-    this(sql, params, timeoutMillis, version, isCompact ? CoverageForm.COMPACT : CoverageForm.FULL);
-  }
-
   /** Reads a field whose value is null as absent. */
   static QueryBody parseBody(byte[] body) {
     String sql = null;

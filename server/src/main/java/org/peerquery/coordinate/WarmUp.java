@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Column;
@@ -231,7 +232,8 @@ final class WarmUp {
     QueryRequest request =
         new QueryRequest(QueryRequest.Kind.QUERY, asker, new byte[0], System.nanoTime(), false);
     QueryBody body =
-        new QueryBody(sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty(), false);
+        new QueryBody(
+            sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty(), CoverageForm.FULL);
     return new QueryCall(0, request, body);
   }
 
