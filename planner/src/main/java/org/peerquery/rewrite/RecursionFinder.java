@@ -46,7 +46,7 @@ public final class RecursionFinder {
       IntFunction<@Nullable Goal> goalFinder) {}
 
   private final CompiledGraphCache graphs =
-      new CompiledGraphCache(Long.MAX_VALUE, /* tracksRecords= */ false, _ -> {});
+      new CompiledGraphCache(_ -> {});
   private final Workspace workspace = new Workspace();
 
   /** Reads {@code query} as a rule does, with all its tables on one path. */

@@ -19,6 +19,9 @@ import org.peerquery.rewrite.Planner;
 public record TableReach(String table, @JsonUnwrapped Reach reach) {
   private static final long TIMEOUT_MILLIS = 20_000;
 
+  /** The planner of the queries needs most of the heap's budget. */
+  private static final int HEAP_DIVISOR = 8;
+
   /**
    * Plans each table of {@code peer} that is no code table. After {@link #TIMEOUT_MILLIS}, or half
    * of the time that {@code deadline} leaves, the remaining members are reported as unplanned.
@@ -29,7 +32,7 @@ public record TableReach(String table, @JsonUnwrapped Reach reach) {
     Deadline planDeadline =
         deadline.shortenBy(Math.max(remainingMillis - TIMEOUT_MILLIS, remainingMillis / 2));
     // The planner of the queries must not take an unsaved graph for the current version.
-    Planner planner = new Planner();
+    Planner planner = new Planner(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     planner.prepareGraph(graph);
     int[] tableIndexes =
         IntStream.range(0, layout.tables().size())

@@ -101,7 +101,7 @@ final class InheritedLinksTest {
   }
 
   private static int countNodes(MappingGraph graph) {
-    return new CompiledGraphCache(Long.MAX_VALUE, /* tracksRecords= */ false, _ -> {})
+    return new CompiledGraphCache(_ -> {})
         .compileGraph(graph)
         .getNodeCount();
   }

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.graph;
 
+import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -7,20 +8,11 @@ import org.peerquery.model.MappingGraph;
 
 /** Compiles graph versions, and keeps the newest and one other. Thread-safe. */
 public final class CompiledGraphCache {
-  /** Measuring the memos visits every mapping, so it follows only every so many searches. */
-  private static final int SEARCHES_PER_MEASUREMENT = 32;
-
-  private final long maxMemoBytes;
-  private final boolean tracksRecords;
   private final Consumer<CompiledGraph> newestGraphListener;
-  private final AtomicInteger searchCount = new AtomicInteger();
   private volatile @Nullable CompiledGraph newestGraph;
   private volatile @Nullable CompiledGraph earlierGraph;
 
-  public CompiledGraphCache(
-      long maxMemoBytes, boolean tracksRecords, Consumer<CompiledGraph> newestGraphListener) {
-    this.tracksRecords = tracksRecords;
-    this.maxMemoBytes = maxMemoBytes;
+  public CompiledGraphCache(Consumer<CompiledGraph> newestGraphListener) {
     this.newestGraphListener = newestGraphListener;
   }
 
@@ -33,7 +25,7 @@ public final class CompiledGraphCache {
       compiled = findCompiledGraph(graph);
       if (compiled == null) {
         CompiledGraph newest = newestGraph;
-        compiled = CompiledGraph.compileGraph(graph, newest, tracksRecords);
+        compiled = CompiledGraph.compileGraph(graph, newest);
         boolean isNewest = newest == null || newest.getGraph().version() <= graph.version();
         earlierGraph = isNewest ? newest : compiled;
         if (isNewest) {
@@ -45,22 +37,30 @@ public final class CompiledGraphCache {
     }
   }
 
+  /** Returns whether the newest graph shares the memos of {@code graph}. */
+  public boolean hasMemosOf(CompiledGraph graph) {
+    CompiledGraph newest = newestGraph;
+    return newest != null && newest.getMemoIdentity().equals(graph.getMemoIdentity());
+  }
+
   /**
-   * Starts over with empty memos once those of {@code searched} exceed their budget. Factors and
-   * their memos refer to each other, so none can go alone.
+   * Replaces the memos of {@code graph}, unless that has already happened.
+   *
+   * @param successor gives a graph of any version with the new memos, or null for empty ones
    */
-  public void limitMemos(CompiledGraph searched) {
-    long memoBytes =
-        searchCount.incrementAndGet() % SEARCHES_PER_MEASUREMENT == 0
-            ? searched.measureMemoBytes()
-            : searched.getConversionBytes();
-    if (memoBytes > maxMemoBytes) {
-      synchronized (this) {
-        if (searched.equals(newestGraph)) {
-          newestGraph = null;
-          earlierGraph = null;
-        }
-      }
+  public synchronized void replaceMemos(
+      CompiledGraph graph, Supplier<@Nullable CompiledGraph> successor) {
+    CompiledGraph newest = newestGraph;
+    if (newest != null && hasMemosOf(graph)) {
+      CompiledGraph warmed = successor.get();
+      CompiledGraph replacement =
+          warmed == null
+              ? newest.copyWithoutMemos()
+              : CompiledGraph.compileGraph(newest.getSavedGraph(), warmed);
+      // A plan of the replacement is cached only once the listener knows its memos.
+      newestGraphListener.accept(replacement);
+      newestGraph = replacement;
+      earlierGraph = null;
     }
   }
 

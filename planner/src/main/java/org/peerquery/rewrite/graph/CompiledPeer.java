@@ -30,7 +30,6 @@ import org.peerquery.rewrite.unfold.RuleSet;
  */
 public final class CompiledPeer {
   private final String name;
-  private final boolean tracksRecords;
   private final KeyedLayout layout;
   private final long layoutFingerprint;
   private final BitSet[] pathColumns;
@@ -44,9 +43,8 @@ public final class CompiledPeer {
   private final Transition storedTransition;
 
   CompiledPeer(
-      String name, Layout publishedLayout, ConversionTable conversions, boolean tracksRecords) {
+      String name, Layout publishedLayout, ConversionTable conversions) {
     this.name = name;
-    this.tracksRecords = tracksRecords;
     layout = KeyedLayout.of(publishedLayout);
     layoutFingerprint = publishedLayout.computeFingerprint();
     codes = MappingCodes.listCodes(publishedLayout);
@@ -69,10 +67,6 @@ public final class CompiledPeer {
 
   public String getName() {
     return name;
-  }
-
-  boolean tracksRecords() {
-    return tracksRecords;
   }
 
   public KeyedLayout getKeyedLayout() {
@@ -173,11 +167,9 @@ public final class CompiledPeer {
   }
 
   private Expression createStoredRecord(int tableIndex) {
-    return tracksRecords
-        ? new Expression.Call(
+    return new Expression.Call(
             new ValueFunction.FormatText(List.of(Records.formatPrefix(name), "")),
-            List.of(new Expression.ColumnRef(0, layout.getRecordColumn(tableIndex))))
-        : Expression.NULL;
+            List.of(new Expression.ColumnRef(0, layout.getRecordColumn(tableIndex))));
   }
 
   /** The key of a code table is an ordinary value on every path, as is a reference to it. */
