@@ -55,6 +55,11 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
     return uses;
   }
 
+  /** Returns the target columns in which a row of {@code mapping} can have a value or key. */
+  static Set<ColumnId> collectFilledColumns(Mapping mapping) {
+    return listOutputs(mapping).stream().map(KeyUse::getTargetColumn).collect(Collectors.toSet());
+  }
+
   /**
    * Returns {@code uses} of one key, with comparable arguments although their columns' types
    * differ.
