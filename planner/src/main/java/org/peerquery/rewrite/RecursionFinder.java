@@ -45,8 +45,7 @@ public final class RecursionFinder {
       int stepCount,
       IntFunction<@Nullable Goal> goalFinder) {}
 
-  private final CompiledGraphCache graphs =
-      new CompiledGraphCache(_ -> {});
+  private final CompiledGraphCache graphs = new CompiledGraphCache(_ -> {});
   private final Workspace workspace = new Workspace();
 
   /** Reads {@code query} as a rule does, with all its tables on one path. */

@@ -36,6 +36,16 @@ final class InheritedLinksTest {
   }
 
   @Test
+  void mappingThatOmitsAKeyedTableAddsNoNode() {
+    Layout layout = TestLayouts.parseKeyedLayout("unit: code key, title", "person: gnd key, name");
+    List.of("a", "b", "c").forEach(peer -> layouts.put(peer, layout));
+    addMapping("INSERT INTO b.unit SELECT * FROM a.unit;");
+    addMapping(
+        "INSERT INTO b.unit SELECT * FROM c.unit; INSERT INTO b.person SELECT * FROM c.person;");
+    assertThat(countNodes(new MappingGraph(1, layouts, mappings, new TreeMap<>()))).isEqualTo(3);
+  }
+
+  @Test
   void tooManyCombinationsOfLinksGiveAPartialPlan() {
     MappingGraph graph = createCopies(index -> "code" + index);
     assertThat(countNodes(graph)).isLessThan(80);
@@ -101,9 +111,7 @@ final class InheritedLinksTest {
   }
 
   private static int countNodes(MappingGraph graph) {
-    return new CompiledGraphCache(_ -> {})
-        .compileGraph(graph)
-        .getNodeCount();
+    return new CompiledGraphCache(_ -> {}).compileGraph(graph).getNodeCount();
   }
 
   private static GoalPlan planTitles(MappingGraph graph) {

@@ -1,8 +1,7 @@
 package org.peerquery.rewrite.graph;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
 

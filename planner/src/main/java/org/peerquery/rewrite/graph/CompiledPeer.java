@@ -42,8 +42,7 @@ public final class CompiledPeer {
   private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
   private final Transition storedTransition;
 
-  CompiledPeer(
-      String name, Layout publishedLayout, ConversionTable conversions) {
+  CompiledPeer(String name, Layout publishedLayout, ConversionTable conversions) {
     this.name = name;
     layout = KeyedLayout.of(publishedLayout);
     layoutFingerprint = publishedLayout.computeFingerprint();
@@ -168,8 +167,8 @@ public final class CompiledPeer {
 
   private Expression createStoredRecord(int tableIndex) {
     return new Expression.Call(
-            new ValueFunction.FormatText(List.of(Records.formatPrefix(name), "")),
-            List.of(new Expression.ColumnRef(0, layout.getRecordColumn(tableIndex))));
+        new ValueFunction.FormatText(List.of(Records.formatPrefix(name), "")),
+        List.of(new Expression.ColumnRef(0, layout.getRecordColumn(tableIndex))));
   }
 
   /** The key of a code table is an ordinary value on every path, as is a reference to it. */
