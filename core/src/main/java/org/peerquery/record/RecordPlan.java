@@ -41,6 +41,10 @@ public final class RecordPlan {
     this.goals = goals;
   }
 
+  public long getLayoutFingerprint() {
+    return schema.getLayoutFingerprint();
+  }
+
   public int getGoalCount() {
     return goals.size();
   }

@@ -171,7 +171,7 @@ final class Delivery {
         context.localRelay.startCalls(
             isBatched ? header : header.withPriority(Priority.IMMEDIATE),
             Arrays.stream(group).mapToObj(targets::get).toList(),
-            (index, result, isCached) -> deliverResult(group[index], result, isCached)));
+            (index, result) -> deliverResult(group[index], result)));
   }
 
   private void addCancellation(Runnable cancellation) {
@@ -182,10 +182,10 @@ final class Delivery {
     }
   }
 
-  private void deliverResult(int index, byte[] result, boolean isCached) {
+  private void deliverResult(int index, byte[] result) {
     if (pendingTargets.get(index)) {
       pendingTargets.clear(index);
-      listener.handleResult(index, result, isCached);
+      listener.handleResult(index, result);
     }
   }
 
@@ -225,9 +225,9 @@ final class Delivery {
     }
 
     @Override
-    public void handleResult(int targetIndex, byte[] result, boolean isCached) {
+    public void handleResult(int targetIndex, byte[] result) {
       pendingCount--;
-      deliverResult(group[targetIndex], result, isCached);
+      deliverResult(group[targetIndex], result);
     }
 
     @Override
@@ -239,7 +239,7 @@ final class Delivery {
         // Failing over would only pass the overload on.
         byte[] failure = Results.encodeFailure(reason);
         for (int index : group) {
-          deliverResult(index, failure, /* isCached= */ false);
+          deliverResult(index, failure);
         }
       } else {
         failOver();

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds another relay for each peer that its own relay cannot reach, as in a partial partition. It
+ * Finds a relay for each peer that its usual route does not reach, as in a partial partition. It
  * probes in the background, because most such peers are down, and a query that tried several relays
  * would wait for each to detect that. Confined to the event loop.
  */
@@ -49,6 +49,10 @@ final class Detours {
     this.eventLoop = eventLoop;
     this.prober = prober;
     this.candidateSupplier = candidateSupplier;
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
   }
 
   /** Returns null if {@code peer} takes its usual route. */

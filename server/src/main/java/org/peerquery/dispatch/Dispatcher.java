@@ -3,6 +3,7 @@ package org.peerquery.dispatch;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -25,6 +26,13 @@ public interface Dispatcher {
      * once. The subqueries without a result then fail with {@code TIMEOUT}.
      */
     default void setExpiryAction(Runnable action) {}
+
+    /**
+     * Returns the executor that evaluates fetched records, which must run until the results exist.
+     */
+    default Executor getExecutor() {
+      return Thread::startVirtualThread;
+    }
   }
 
   /** Returns the totals for {@code /metrics}, by name. */

@@ -13,6 +13,8 @@ public final class Dispatchers {
 
   private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
+  private static final long RECORD_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   private Dispatchers() {}
 
   /**
@@ -38,7 +40,9 @@ public final class Dispatchers {
     SummaryStore summaries =
         new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
     groups.startWatching(summaries);
+    RecordCache records = new RecordCache(addressBook, RECORD_BUDGET_BYTES);
+    addressBook.addChangeListener(records::updateMembers);
     return new ScreeningDispatcher(
-        transport.getEventLoop(), router, summaries, counters, addressBook::isOutdated);
+        transport.getEventLoop(), router, summaries, records, counters, addressBook::isOutdated);
   }
 }

@@ -12,7 +12,7 @@ import org.peerquery.transport.Role;
 
 /**
  * Keeps the groups current. Ahead of need, it connects a relay to its peers and a coordinator to
- * the relays, and has a coordinator fetch summaries. A peer with neither role computes no groups
+ * all members, and has a coordinator fetch summaries. A peer with neither role computes no groups
  * until it dispatches. Thread-safe.
  */
 final class GroupDirectory {
@@ -68,7 +68,7 @@ final class GroupDirectory {
     }
     boolean isCoordinator = localMember != null && localMember.hasRole(Role.COORDINATOR);
     if (isCoordinator) {
-      peers.addAll(getGroups().getRelays());
+      addressBook.listMembers().forEach(member -> peers.add(member.name()));
     }
     transport.keepConnected(peers);
     summaries.updateMembers(addressBook, isCoordinator);

@@ -12,7 +12,7 @@ import org.peerquery.wire.Messages;
  */
 final class GroupReply {
   private final BitSet emptyTargets = new BitSet();
-  private final BitSet cachedTargets = new BitSet();
+
   private final DispatchProto.GroupReply.Builder reply = DispatchProto.GroupReply.newBuilder();
   private long[] stateIdsByTarget = new long[0];
   private long byteCount;
@@ -34,25 +34,21 @@ final class GroupReply {
               + reply.getEmptyStateIdsCount()
               + " state ids");
     }
-    BitSet cachedTargets = BitSet.valueOf(reply.getCachedTargets().toByteArray());
+
     int emptyCount = 0;
     for (int index = emptyTargets.nextSetBit(0);
         index >= 0;
         index = emptyTargets.nextSetBit(index + 1)) {
-      listener.handleResult(
-          index,
-          Results.encodeEmpty(reply.getEmptyStateIds(emptyCount++)),
-          cachedTargets.get(index));
+      listener.handleResult(index, Results.encodeEmpty(reply.getEmptyStateIds(emptyCount++)));
     }
     for (int index = 0; index < reply.getResultsCount(); index++) {
       int targetIndex = checkIndex(reply.getTargetIndexes(index), targetCount);
-      listener.handleResult(
-          targetIndex, reply.getResults(index).toByteArray(), cachedTargets.get(targetIndex));
+      listener.handleResult(targetIndex, reply.getResults(index).toByteArray());
     }
   }
 
-  void addResult(int targetIndex, byte[] result, boolean isCached) {
-    cachedTargets.set(targetIndex, isCached);
+  void addResult(int targetIndex, byte[] result) {
+
     if (Results.isEmpty(result)) {
       if (targetIndex >= stateIdsByTarget.length) {
         stateIdsByTarget = Arrays.copyOf(stateIdsByTarget, 2 * targetIndex + 1);
@@ -75,9 +71,6 @@ final class GroupReply {
 
   DispatchProto.GroupReply toProto() {
     emptyTargets.stream().forEach(index -> reply.addEmptyStateIds(stateIdsByTarget[index]));
-    return reply
-        .setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray()))
-        .setCachedTargets(Messages.wrapBytes(cachedTargets.toByteArray()))
-        .build();
+    return reply.setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray())).build();
   }
 }

@@ -73,8 +73,7 @@ final class RelaySession extends CallSession {
     void startCalls(List<Target> targets, BitSet keyConflicts) {
       if (!MemoryPool.SHARED.tryReserve(header.selection().length)) {
         for (int index = 0; index < targets.size(); index++) {
-          reply.addResult(
-              index, Results.encodeFailure(UnreachedReason.OVERLOADED), /* isCached= */ false);
+          reply.addResult(index, Results.encodeFailure(UnreachedReason.OVERLOADED));
         }
         sendReply();
         endCall();
@@ -93,12 +92,12 @@ final class RelaySession extends CallSession {
     }
 
     @Override
-    public void handleResult(int targetIndex, byte[] result, boolean isCached) {
+    public void handleResult(int targetIndex, byte[] result) {
       // A check is answered even after its call has ended.
       if (header.deadline().isCancelled()) {
         return;
       }
-      reply.addResult(targetIndex, limitResult(result), isCached);
+      reply.addResult(targetIndex, limitResult(result));
       pendingCount--;
       if (pendingCount == 0 || reply.getByteCount() >= Results.FLUSH_BYTES) {
         sendReply();

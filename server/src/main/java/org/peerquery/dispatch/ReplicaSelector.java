@@ -14,7 +14,7 @@ final class ReplicaSelector {
   /** For this long, a replica that has failed or lost to a hedge is asked after the others. */
   static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Exceeds the time for which a relay holds the results of a call for a slow peer. */
+  /** Exceeds a member's usual pauses for garbage collection and scheduling. */
   private static final long MIN_HEDGE_DELAY_MILLIS = 30;
 
   private static final int HEDGE_DELAY_FACTOR = 3;

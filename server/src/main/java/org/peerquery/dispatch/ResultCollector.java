@@ -108,8 +108,10 @@ final class ResultCollector {
 
   /** Sets a result before {@link #collectResults}. */
   void presetResult(int index, SubqueryResult result) {
-    results[index] = result;
-    pendingCount--;
+    if (isPending(index)) {
+      results[index] = result;
+      pendingCount--;
+    }
   }
 
   /** Reserves memory for a result. Returns null if none is left, or the subquery has a result. */
@@ -124,11 +126,18 @@ final class ResultCollector {
       return null;
     }
     SubqueryResult result = Results.decodeOrFail(encodedResult);
+    return reserveRows(result) ? result : null;
+  }
+
+  /**
+   * Reserves memory for the rows of {@code result}. Ends the dispatch and returns false if none is
+   * left.
+   */
+  boolean reserveRows(SubqueryResult result) {
     List<Row> rows = result.rows();
-    return rows.isEmpty()
-            || reserveMemory(CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size())
-        ? result
-        : null;
+    return !isFinished
+        && (rows.isEmpty()
+            || reserveMemory(CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size()));
   }
 
   private void watchStragglers() {
@@ -169,7 +178,7 @@ final class ResultCollector {
   }
 
   /** Ends the dispatch. Subqueries without a result fail for {@code reason}. */
-  private void failPending(UnreachedReason reason) {
+  void failPending(UnreachedReason reason) {
     if (isFinished) {
       return;
     }

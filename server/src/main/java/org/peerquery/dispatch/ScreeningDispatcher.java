@@ -10,24 +10,23 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
-import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
-import org.peerquery.model.MirrorSet;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.summary.RequestScreen;
 
 /**
- * Sends subqueries only to the peers whose summary does not exclude them, and with only the listed
- * values that each may have. The other subqueries are never assembled.
+ * Screens each member by its summary, and answers for the others from their records where it can.
+ * Only the remaining subqueries are assembled. See {@link MemberReads}.
  *
  * @param isOutdatedMember selects the members below the minimum release
- * @param manifests says which peers are read by {@link SnapshotReads}; the others are read by
- *     {@link LiveReads}
+ * @param manifests names the snapshots to read; the other peers are read live
  * @param layouts those that the subqueries are for, by peer
  */
 record ScreeningDispatcher(
     EventLoop eventLoop,
     TargetRouter router,
     SummaryStore summaries,
+    RecordCache records,
     SummaryChecker checker,
     ReplicaSelector replicas,
     DispatchCounters counters,
@@ -40,12 +39,14 @@ record ScreeningDispatcher(
       EventLoop eventLoop,
       TargetRouter router,
       SummaryStore summaries,
+      RecordCache records,
       DispatchCounters counters,
       Predicate<String> isOutdatedMember) {
     this(
         eventLoop,
         router,
         summaries,
+        records,
         new SummaryChecker(eventLoop, router),
         new ReplicaSelector(),
         counters,
@@ -57,10 +58,12 @@ record ScreeningDispatcher(
   @Override
   public Dispatcher pinManifests(Manifests pinned) {
     summaries.offerManifests(pinned);
+    records.offerManifests(pinned);
     return new ScreeningDispatcher(
         eventLoop,
         router,
         summaries,
+        records,
         checker,
         replicas,
         counters,
@@ -75,6 +78,7 @@ record ScreeningDispatcher(
         eventLoop,
         router,
         summaries,
+        records,
         checker,
         replicas,
         counters,
@@ -111,6 +115,8 @@ record ScreeningDispatcher(
     listener.setExpiryAction(collector::deliverArrivedResults);
     Dispatch dispatch =
         new Dispatch(
+            eventLoop,
+            listener.getExecutor(),
             router,
             summaries,
             layouts,
@@ -120,35 +126,24 @@ record ScreeningDispatcher(
             collector,
             counters);
     counters.planned.add(subqueries.size());
-    dispatch.assembleWidePlan(subqueries);
-    LiveReads liveReads = new LiveReads(dispatch, subqueries, checker, eventLoop);
-    SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas);
-    for (int index = 0; index < subqueries.size() && !deadline.isExpired(); index++) {
-      Manifest manifest = manifests.findSnapshotManifest(subqueries.get(index).peer());
-      if (manifest == null) {
-        liveReads.screenSubquery(index);
-      } else {
-        snapshotReads.screenSubquery(index, subqueries.get(index), omitOutdatedMirrors(manifest));
+    MemberReads reads =
+        new MemberReads(
+            dispatch, checker, records, new ReplicaCalls(dispatch, replicas, isOutdatedMember));
+    try {
+      for (int index = 0;
+          index < subqueries.size() && !deadline.isExpired() && !collector.isFinished();
+          index++) {
+        PeerSubquery subquery = subqueries.get(index);
+        reads.screenSubquery(index, subquery, manifests.findSnapshotManifest(subquery.peer()));
       }
-    }
-    return collector.collectResults(
-        eventLoop,
-        deadline,
-        () -> {
-          snapshotReads.startCalls();
-          liveReads.startCalls();
-        });
-  }
-
-  private Manifest omitOutdatedMirrors(Manifest manifest) {
-    MirrorSet mirrors = manifest.mirrors();
-    for (String holder : manifest.mirrors().holders()) {
-      if (isOutdated(holder)) {
-        mirrors = mirrors.setHolder(holder, false);
+      if (!collector.isFinished()) {
+        reads.prepareRequests();
       }
+    } catch (RuntimeException | Error e) {
+      // This releases the memory of the results so far.
+      collector.failPending(UnreachedReason.OVERLOADED);
+      throw e;
     }
-    return mirrors.holders().size() == manifest.mirrors().holders().size()
-        ? manifest
-        : manifest.reviseMirrors(manifest.revision(), mirrors);
+    return collector.collectResults(eventLoop, deadline, reads::startCalls);
   }
 }

@@ -8,8 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Gives a relay that was down or slow a growing share of the queries. A new JVM without connections
- * or cached lookups would otherwise get its whole load at once, and delay every query. Not
- * thread-safe.
+ * would otherwise get its whole load at once, and delay every query. Not thread-safe.
  */
 final class SlowStart {
   static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(20);

@@ -139,7 +139,7 @@ final class SummaryChecker {
     }
 
     @Override
-    public void handleResult(int targetIndex, byte[] encodedResult, boolean isCached) {
+    public void handleResult(int targetIndex, byte[] encodedResult) {
       SubqueryResult result = Results.decodeOrFail(encodedResult);
       recordObservation(
           checked.get(targetIndex),

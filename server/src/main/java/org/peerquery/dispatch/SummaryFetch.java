@@ -50,8 +50,7 @@ final class SummaryFetch {
     if (transfer.listNextBlocks().isEmpty()) {
       return CompletableFuture.completedFuture(transfer.getSummary());
     }
-    return sendRequest(
-            request.toBuilder().clearSemiJoins().addAllBlocks(transfer.listNextBlocks()).build())
+    return sendRequest(request.toBuilder().addAllBlocks(transfer.listNextBlocks()).build())
         .thenCompose(
             reply -> {
               transfer.addBlocks(reply);

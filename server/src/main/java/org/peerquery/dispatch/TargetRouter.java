@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -18,9 +19,9 @@ import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
 
 /**
- * Chooses the relays for each {@link Delivery}. It avoids those that are down, silent, slow or
- * recovering, and the far ones for calls that are not batched. It takes a detour to a peer that its
- * relay cannot reach. Without relays the calls are direct. Confined to the event loop.
+ * Chooses the route of each {@link Delivery}. Immediate calls are direct. Batched ones take the
+ * relays, but for those that are down, silent, slow or recovering. A peer that its usual route does
+ * not reach gets a detour. Without relays all calls are direct. Confined to the event loop.
  */
 final class TargetRouter {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
@@ -36,8 +37,9 @@ final class TargetRouter {
   private final Set<String> silentRelays = new HashSet<>();
   private final SlowStart slowStart = new SlowStart();
   private final RelayLatencies latencies = new RelayLatencies();
-  private final RelayDistances distances;
-  private final Detours detours;
+
+  private final Detours relayedDetours;
+  private final Detours directDetours;
   private long slowProbeNanos = System.nanoTime();
 
   TargetRouter(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
@@ -52,8 +54,15 @@ final class TargetRouter {
             relay -> channels.computeIfAbsent(relay, RelayChannel::new),
             silentRelays,
             latencies);
-    this.distances = new RelayDistances(transport::measureRoundTripNanos);
-    this.detours = new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
+    this.relayedDetours =
+        new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
+    this.directDetours =
+        new Detours(
+            transport.getEventLoop(),
+            (peers, relay, listener) ->
+                probePeers(
+                    peers, Objects.requireNonNullElse(relay, transport.getLocalName()), listener),
+            this::listDetourRelays);
   }
 
   /**
@@ -65,30 +74,23 @@ final class TargetRouter {
    */
   Runnable sendTargets(
       RequestHeader header, List<Target> targets, long hedgeDelayMillis, ResultListener listener) {
-    RelayGroups routes = groupSupplier.get();
-    probeSlowRelays(routes);
+    boolean isDirect = header.priority() == Priority.IMMEDIATE;
+    Detours detours = isDirect ? directDetours : relayedDetours;
+    RelayGroups routes = isDirect && detours.isEmpty() ? RelayGroups.NONE : groupSupplier.get();
     long startNanos = System.nanoTime();
-    BitSet unusable = findUnusableRelays(routes);
-    BitSet excluded =
-        slowStart.selectAvoidedRelays(
-            routes.getRelays(), unusable, startNanos, ThreadLocalRandom.current().nextDouble());
-    excluded.or(unusable);
-    if (!silentRelays.isEmpty()) {
-      // Each call would wait for its own hedge, and a query's calls would use up its peers' time.
-      excluded.or(routes.findRelays(silentRelays::contains));
-    }
-    if (header.priority() == Priority.IMMEDIATE) {
-      excluded.or(distances.findFarRelays(routes.getRelays(), unusable, startNanos));
-    }
+    BitSet excluded = findAvoidedRelays(routes, startNanos);
     List<Runnable> cancellations = new ArrayList<>();
     Delivery delivery =
         new Delivery(
             context,
             routes,
-            peer -> findDetour(peer, routes, excluded),
+            peer ->
+                isDirect
+                    ? Objects.requireNonNullElse(detours.findRelay(peer), transport.getLocalName())
+                    : detours.findRelay(peer),
             header,
             targets,
-            (index, result, isCached) -> {
+            (index, result) -> {
               if (Results.isLinkFailure(result)) {
                 Target target = targets.get(index);
                 detours.recordFailure(target.peer(), startNanos);
@@ -101,12 +103,11 @@ final class TargetRouter {
                           header,
                           List.of(target),
                           hedgeDelayMillis,
-                          (_, detourResult, isDetourCached) ->
-                              listener.handleResult(index, detourResult, isDetourCached)));
+                          (_, detourResult) -> listener.handleResult(index, detourResult)));
                   return;
                 }
               }
-              listener.handleResult(index, result, isCached);
+              listener.handleResult(index, result);
             });
     delivery.startCalls(excluded, hedgeDelayMillis);
     return () -> {
@@ -117,7 +118,7 @@ final class TargetRouter {
 
   /** Returns the relay that a request for {@code peer} takes, or else {@code peer}. */
   String selectNextHop(String peer) {
-    String relay = detours.findRelay(peer);
+    String relay = relayedDetours.findRelay(peer);
     if (relay == null) {
       RelayGroups routes = groupSupplier.get();
       int index = routes.selectRelay(peer, findUnusableRelays(routes));
@@ -126,17 +127,21 @@ final class TargetRouter {
     return relay.equals(transport.getLocalName()) ? peer : relay;
   }
 
-  /**
-   * A slow relay's own subqueries take another relay, whose cached lookups then save all
-   * coordinators its round trips.
-   */
-  private @Nullable String findDetour(String peer, RelayGroups routes, BitSet excludedRelays) {
-    String detour = detours.findRelay(peer);
-    if (detour != null || !latencies.isSlow(peer) || transport.isSuspected(peer)) {
-      return detour;
+  private BitSet findAvoidedRelays(RelayGroups routes, long nowNanos) {
+    if (routes.getRelays().isEmpty()) {
+      return new BitSet();
     }
-    int index = excludedRelays.nextClearBit(0);
-    return index < routes.getRelays().size() ? routes.getRelays().get(index) : null;
+    probeSlowRelays(routes);
+    BitSet unusable = findUnusableRelays(routes);
+    BitSet avoided =
+        slowStart.selectAvoidedRelays(
+            routes.getRelays(), unusable, nowNanos, ThreadLocalRandom.current().nextDouble());
+    avoided.or(unusable);
+    if (!silentRelays.isEmpty()) {
+      // Each call would wait for its own hedge, and a query's calls would use up its peers' time.
+      avoided.or(routes.findRelays(silentRelays::contains));
+    }
+    return avoided;
   }
 
   private BitSet findUnusableRelays(RelayGroups routes) {
@@ -182,7 +187,7 @@ final class TargetRouter {
             _ -> relay,
             RequestHeader.createCheckHeader(Deadline.afterMillis(PROBE_TIMEOUT_MILLIS)),
             peers.stream().map(Target::ofCheck).toList(),
-            (index, result, _) -> listener.accept(peers.get(index), Results.isEmpty(result)));
+            (index, result) -> listener.accept(peers.get(index), Results.isEmpty(result)));
     delivery.startCalls(excludedRelays, 0);
     var _ =
         transport

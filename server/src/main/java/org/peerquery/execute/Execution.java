@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -387,6 +388,11 @@ final class Execution {
             selection,
             hasSeveralRounds ? QueryBudget.createRoundDeadline(deadline) : deadline,
             new Dispatcher.ProgressListener() {
+              @Override
+              public Executor getExecutor() {
+                return tasks::add;
+              }
+
               @Override
               public void setExpiryAction(Runnable action) {
                 expiryActions.add(action);

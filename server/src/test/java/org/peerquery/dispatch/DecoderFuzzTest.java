@@ -39,7 +39,7 @@ class DecoderFuzzTest {
           for (DispatchProto.Target encoded : call.getTargetsList()) {
             Target target = read.decodeTarget(encoded);
             if (target.subquery() != null) {
-              header.specializeFor(target).createTask(1, target.subquery(), false);
+              header.specializeFor(target).createTask(1, target.subquery());
             }
           }
         });
@@ -81,18 +81,16 @@ class DecoderFuzzTest {
   @Test
   void mutatedReplyNamesNoOtherTarget() {
     GroupReply reply = new GroupReply();
-    reply.addResult(9, Results.encodeEmpty(0), /* isCached= */ true);
+    reply.addResult(9, Results.encodeEmpty(0));
     reply.addResult(
-        3,
-        Results.encodeResult(ScriptedEvaluator.createEcho("jena", "echo", "bonn", 1)),
-        /* isCached= */ false);
+        3, Results.encodeResult(ScriptedEvaluator.createEcho("jena", "echo", "bonn", 1)));
     ByteFuzzer.fuzzMutations(
         reply.toProto().toByteArray(),
         bytes ->
             GroupReply.readFrom(
                 parseMessage(DispatchProto.GroupReply.parser(), bytes),
                 TARGET_COUNT,
-                (targetIndex, result, _) -> {
+                (targetIndex, result) -> {
                   assertThat(targetIndex).isBetween(0, TARGET_COUNT - 1);
                   Results.decodeResult(result);
                 }));

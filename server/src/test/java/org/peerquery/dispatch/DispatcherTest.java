@@ -267,7 +267,7 @@ class DispatcherTest {
                   if (call.getTargetsCount() > 1 && !hasWaitingCall.getAndSet(true)) {
                     // This result shows that the relay itself is not silent.
                     GroupReply reply = new GroupReply();
-                    reply.addResult(0, Results.encodeEmpty(1), /* isCached= */ false);
+                    reply.addResult(0, Results.encodeEmpty(1));
                     sendReply(call, reply);
                     var _ =
                         waitEnd.thenRunAsync(() -> failTargets(call, 1), transport.getEventLoop());
@@ -551,8 +551,7 @@ class DispatcherTest {
     final void failTargets(DispatchProto.Call call, int firstIndex) {
       GroupReply reply = new GroupReply();
       for (int index = firstIndex; index < call.getTargetsCount(); index++) {
-        reply.addResult(
-            index, Results.encodeFailure(UnreachedReason.UNREACHABLE), /* isCached= */ false);
+        reply.addResult(index, Results.encodeFailure(UnreachedReason.UNREACHABLE));
       }
       sendReply(call, reply);
     }

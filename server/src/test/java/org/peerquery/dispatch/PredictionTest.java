@@ -8,15 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.logic.OutputSources;
-import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
@@ -27,8 +24,7 @@ import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.transport.NettyTransport;
 
 /**
- * A coordinator or relay answers for a peer with a real database only while that is unchanged and
- * readable.
+ * A coordinator answers for a peer with a real database only while that is unchanged and readable.
  */
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the network with its own configuration.
@@ -40,7 +36,8 @@ class PredictionTest {
   private PersonDatabase database;
   private TestNetwork network;
   private Dispatcher dispatcher;
-  private final AtomicInteger assemblyCount = new AtomicInteger();
+  private PlannedNames names;
+  private int absentNameCount;
 
   @AfterEach
   void stopNetwork() throws Exception {
@@ -63,6 +60,17 @@ class PredictionTest {
     cacheResult("Kant");
     database.executeSql("UPDATE person SET name = 'Fichte'");
     assertThat(findName("Kant")).isEqualTo(SubqueryResult.EMPTY);
+  }
+
+  @Test
+  void fetchFromANewStateIsNotCachedUnderTheOldOne() throws Exception {
+    startNetwork(TABLES_ONLY);
+    long stateId = findStateId(PersonDatabase.selectName("Herder"));
+
+    database.executeSql("INSERT INTO person VALUES ('Fichte')");
+
+    assertThat(findStateId(PersonDatabase.selectName("Kant"))).isNotIn(0L, stateId);
+    assertThat(((ScreeningDispatcher) dispatcher).records().getByteCount()).isZero();
   }
 
   @Test
@@ -185,23 +193,25 @@ class PredictionTest {
     database = new PersonDatabase(directory, peerYaml);
     network = new TestNetwork(DispatchMode.AUTO, 1);
     dispatcher = network.getDispatcher();
+    names = new PlannedNames("p" + PEER_INDEX, database.getLayout());
     network.replaceEvaluator(PEER_INDEX, database.getEvaluator());
     waitForPrediction();
   }
 
   private void cacheResult(String name) {
-    waitUntil("the relay has the result", () -> isPredicted(name, createResult(name)));
+    waitUntil("the coordinator has the records", () -> isPredicted(name, createResult(name)));
   }
 
   private void waitForPrediction() {
-    waitUntil("the coordinator has the filter", () -> isScreened("Absent " + assemblyCount));
+    waitUntil("the coordinator has the filter", () -> isScreened("Absent " + absentNameCount++));
   }
 
-  /** Returns whether the absence of {@code name} is found without assembling the subquery. */
+  /** Returns whether the summary shows the absence of {@code name}. */
   private boolean isScreened(String name) {
-    int previousCount = assemblyCount.get();
+    LongAdder candidates = ((ScreeningDispatcher) dispatcher).counters().candidates;
+    long previousCount = candidates.sum();
     assertThat(findName(name)).isEqualTo(SubqueryResult.EMPTY);
-    return assemblyCount.get() == previousCount;
+    return candidates.sum() == previousCount;
   }
 
   /** Checks the result for {@code name}, and returns whether the peer evaluated no subquery. */
@@ -228,27 +238,8 @@ class PredictionTest {
   }
 
   private SubqueryResult dispatchSelection(Selection selection, Deadline deadline) {
-    PeerSubquery.Body body =
-        new PeerSubquery.Body() {
-          @Override
-          public EncodedSubquery getEncoding() {
-            assertThat(Thread.currentThread().getName()).doesNotStartWith("event-loop");
-            assemblyCount.incrementAndGet();
-            return database.getSubquery();
-          }
-
-          @Override
-          public boolean excludesFilters(
-              long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
-            return database.getSubquery().excludesFilters(fingerprint, filters, test);
-          }
-        };
     return dispatcher
-        .dispatchSubqueries(
-            TestNetwork.ASKER,
-            List.of(new PeerSubquery("p" + PEER_INDEX, body, List.of())),
-            selection,
-            deadline)
+        .dispatchSubqueries(TestNetwork.ASKER, names.listSubqueries(), selection, deadline)
         .join()
         .getFirst();
   }

@@ -75,7 +75,7 @@ public final class TestNetwork implements AutoCloseable {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort());
   }
 
-  /** Restarts a relay with a copy of the directory, which it returns and which gets no changes. */
+  /** Restarts a peer with a copy of the directory, which it returns and which gets no changes. */
   StaticAddressBook detachDirectory(int index) {
     StaticAddressBook copy = new StaticAddressBook();
     addressBook.listMembers().forEach(copy::putMember);
@@ -140,6 +140,7 @@ public final class TestNetwork implements AutoCloseable {
         transport.getEventLoop(),
         router,
         new SummaryStore(transport, router, summaryBudget, counters),
+        new RecordCache(new StaticAddressBook(), 1 << 20),
         counters,
         _ -> false);
   }

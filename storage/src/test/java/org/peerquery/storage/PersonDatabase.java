@@ -10,6 +10,7 @@ import java.util.List;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
@@ -21,6 +22,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator;
 public final class PersonDatabase implements AutoCloseable {
   private final DatabaseEvaluator evaluator;
   private final Connection writer;
+  private final Layout layout;
   private final EncodedSubquery subquery;
 
   public PersonDatabase(Path directory, String peerYaml) throws IOException, SQLException {
@@ -35,6 +37,7 @@ public final class PersonDatabase implements AutoCloseable {
             peerYaml);
     SqliteFixture.assumeWatchable(directory);
     evaluator = new DatabaseEvaluator(catalog);
+    layout = catalog.getLayout();
     writer = SqliteFixture.openWriter(directory);
     subquery =
         Subqueries.createTask(
@@ -50,6 +53,10 @@ public final class PersonDatabase implements AutoCloseable {
 
   public DatabaseEvaluator getEvaluator() {
     return evaluator;
+  }
+
+  public Layout getLayout() {
+    return layout;
   }
 
   /** Returns the subquery for all names. */

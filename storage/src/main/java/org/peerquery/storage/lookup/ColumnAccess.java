@@ -7,7 +7,7 @@ import org.peerquery.storage.connector.ProbeMethod;
 /**
  * The ways in which a database can find rows by one column. They guide plans, and change no result.
  *
- * @param flags the bits that subquery.proto lists
+ * @param flags one bit for each way
  */
 public record ColumnAccess(int flags) {
   private static final int INDEXED = 1;

@@ -1,23 +1,17 @@
 package org.peerquery.storage.lookup;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.wire.Messages;
 
-/**
- * All that planning a subquery needs to know about a database. A relay gets it from the peer, and
- * so chooses the same lookups.
- */
+/** All that planning a subquery needs to know about a database. */
 public final class IndexLayout {
-  private final long fingerprint;
 
   /** For each table, the flags of each published column, and none for the record column. */
   private final byte[][] flags;
 
-  IndexLayout(long fingerprint, byte[][] flags) {
-    this.fingerprint = fingerprint;
+  private IndexLayout(byte[][] flags) {
+
     this.flags = flags;
   }
 
@@ -30,11 +24,7 @@ public final class IndexLayout {
         flags[table][column] = (byte) ColumnAccess.ofColumn(columns.get(column)).flags();
       }
     }
-    return new IndexLayout(schema.fingerprint(), flags);
-  }
-
-  public long getFingerprint() {
-    return fingerprint;
+    return new IndexLayout(flags);
   }
 
   public int getTableCount() {
@@ -48,9 +38,5 @@ public final class IndexLayout {
 
   public ColumnAccess getColumn(int tableIndex, int column) {
     return new ColumnAccess(flags[tableIndex][column]);
-  }
-
-  ByteString encodeTable(int tableIndex) {
-    return Messages.wrapBytes(flags[tableIndex]);
   }
 }

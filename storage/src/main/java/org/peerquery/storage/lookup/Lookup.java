@@ -1,11 +1,7 @@
 package org.peerquery.storage.lookup;
 
-import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.DomainCodec;
-import org.peerquery.model.Row;
-import org.peerquery.wire.PackedValues;
 
 /**
  * A read of the rows with one value, or with any of a {@link Domain}, in {@code column}. It is no
@@ -24,19 +20,6 @@ public final class Lookup {
 
   public static Lookup ofScan(int tableIndex) {
     return new Lookup(tableIndex, -1, Domain.NOT_NULL);
-  }
-
-  public int getTableIndex() {
-    return tableIndex;
-  }
-
-  /** Returns bytes that are equal exactly for equal lookups in one table. */
-  ByteString encodeKey() {
-    Long columnValue = (long) column;
-    return key instanceof Domain domain
-        ? PackedValues.packRow(new Row(new Object[] {columnValue}))
-            .concat(DomainCodec.encodeDomain(domain).toByteString())
-        : PackedValues.packRow(new Row(new Object[] {columnValue, key}));
   }
 
   @Override

@@ -78,11 +78,6 @@ final class GoalExecution {
     if (paths == null) {
       return;
     }
-    // Stored lookups have the path that the peer found small.
-    if (!request.task().fetcher().hasDatabase()
-        && joinSmallPath(paths, Integer.MAX_VALUE, SELECTIVE_READ_AHEAD_BYTES)) {
-      return;
-    }
     if (request.task().fetcher().isEmbedded()
         && paths.stream().filter(path -> path.cost() < AccessPath.RANGE_COST).count() > 1
         && joinSmallPath(paths, AccessPath.RANGE_COST, TRIAL_BYTES)) {

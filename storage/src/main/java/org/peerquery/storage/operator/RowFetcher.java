@@ -10,59 +10,31 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.model.Row;
-import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.lookup.ColumnAccess;
 import org.peerquery.storage.lookup.Lookup;
-import org.peerquery.storage.lookup.LookupReport;
-import org.peerquery.storage.lookup.StoredLookups;
 import org.peerquery.storage.scheduler.WorkBudget;
 
-/**
- * Reads the tables for one task, from a database or from stored lookups. Small results go to its
- * {@link SharedRows}.
- */
+/** Reads the tables for one task. Small results go to its {@link SharedRows}. */
 final class RowFetcher {
-  /** Rows in the heap take several times their encoded size. */
-  private static final int MAX_REPORTED_HEAP_BYTES = 8 * LookupReport.MAX_BYTES;
 
   /** A key with more rows is mostly a code, for which an existence test needs just one. */
   private static final int SHARED_BYTES_PER_KEY = 1024;
 
-  /** A read needs the database, and there is none. */
-  private static final class MissingLookupException extends SQLException {
-    private static final long serialVersionUID = 1L;
-
-    MissingLookupException() {
-      super("a lookup is not stored");
-    }
-
-    @Override
-    public synchronized Throwable fillInStackTrace() {
-      return this;
-    }
-  }
-
   private final CompiledSubquery subquery;
   private final WorkBudget budget;
-  private final @Nullable TableReader reader;
-  private final @Nullable StoredLookups stored;
+  private final TableReader reader;
+
   private final SharedRows sharedRows;
   private final Map<Lookup, ScanIndex> scanIndexes = new HashMap<>(0);
 
-  RowFetcher(
-      CompiledSubquery subquery,
-      WorkBudget budget,
-      @Nullable TableReader reader,
-      @Nullable StoredLookups stored,
-      long sharedBytes) {
+  RowFetcher(CompiledSubquery subquery, WorkBudget budget, TableReader reader, long sharedBytes) {
     this.sharedRows = new SharedRows(sharedBytes);
     this.subquery = subquery;
     this.budget = budget;
     this.reader = reader;
-    this.stored = stored;
   }
 
   SharedRows getSharedRows() {
@@ -86,30 +58,16 @@ final class RowFetcher {
     return subquery.getLayout().getColumn(tableIndex, column);
   }
 
-  boolean hasDatabase() {
-    return reader != null;
-  }
-
   /** Returns whether a lookup needs no round trip. */
   boolean isEmbedded() {
-    return reader == null || reader.isEmbedded();
-  }
-
-  /** Returns the finished lookups, or null if they are too large. Requires a database. */
-  SubqueryProto.@Nullable Lookups reportLookups() {
-    return sharedRows.getByteCount() > MAX_REPORTED_HEAP_BYTES
-        ? null
-        : LookupReport.encodeLookups(
-            subquery.getLayout(),
-            sharedRows.getLookups(),
-            Objects.requireNonNull(reader)::getReadColumns);
+    return reader.isEmbedded();
   }
 
   /** Returns the rows that have {@code key} in {@code column}, or null beyond {@code maxBytes}. */
   @Nullable List<Row> lookUpRows(int tableIndex, int column, Object key, int maxBytes)
       throws SQLException {
     Lookup lookup = new Lookup(tableIndex, column, key);
-    List<Row> rows = findRows(lookup);
+    List<Row> rows = sharedRows.findRows(lookup);
     if (rows != null || sharedRows.isKnownToExceed(lookup, maxBytes)) {
       return rows;
     }
@@ -124,16 +82,15 @@ final class RowFetcher {
 
   private @Nullable List<Row> readKeyRows(int tableIndex, int column, Object key, int maxBytes)
       throws SQLException {
-    TableReader database = getReader();
-    List<Probe> probes =
-        ProbePlanner.planLookup(database.getColumn(tableIndex, column), column, key);
+
+    List<Probe> probes = ProbePlanner.planLookup(reader.getColumn(tableIndex, column), column, key);
     List<Row> rows = new ArrayList<>(2);
     long bytes = 0;
     try (ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size())) {
       for (int index = 0; index < probes.size(); index++) {
-        try (Cursor cursor = database.openCursor(tableIndex, probes.get(index), numbering)) {
+        try (Cursor cursor = reader.openCursor(tableIndex, probes.get(index), numbering)) {
           while (cursor.advanceRow()) {
-            Row row = Objects.requireNonNull(database.readRow(cursor, tableIndex, null));
+            Row row = Objects.requireNonNull(reader.readRow(cursor, tableIndex, null));
             bytes += MemoryEstimates.estimateBytes(row);
             if (bytes > maxBytes) {
               return null;
@@ -159,7 +116,7 @@ final class RowFetcher {
       return openKeyRows(tableIndex, path, keys, readAheadBytes);
     }
     Lookup lookup = createLookup(tableIndex, path);
-    List<Row> known = findRows(lookup);
+    List<Row> known = sharedRows.findRows(lookup);
     if (known != null) {
       return RowStream.ofRows(known);
     }
@@ -170,7 +127,7 @@ final class RowFetcher {
     return rows;
   }
 
-  /** Returns the rows on {@code path}, or null if they exceed {@code maxBytes} or are missing. */
+  /** Returns the rows on {@code path}, or null if they exceed {@code maxBytes}. */
   @Nullable List<Row> readFewRows(int tableIndex, AccessPath path, int maxBytes)
       throws SQLException {
     Lookup lookup = createLookup(tableIndex, path);
@@ -181,8 +138,6 @@ final class RowFetcher {
       if (rows.isFullyBuffered()) {
         return rows.getBufferedRows();
       }
-    } catch (MissingLookupException missing) {
-      return null;
     }
     sharedRows.recordExcess(lookup, maxBytes);
     return null;
@@ -191,11 +146,11 @@ final class RowFetcher {
   /** Opens the rows on {@code path} that are in {@code range}, in about the column's order. */
   RowStream openOrderedRows(int tableIndex, AccessPath path, Interval range, boolean descending)
       throws SQLException {
-    TableReader database = getReader();
+
     Probe probe =
         ProbePlanner.planOrderedProbe(
-            database.getColumn(tableIndex, path.column()), path.column(), range, descending);
-    return RowStream.ofProbes(database, tableIndex, path, List.of(probe));
+            reader.getColumn(tableIndex, path.column()), path.column(), range, descending);
+    return RowStream.ofProbes(reader, tableIndex, path, List.of(probe));
   }
 
   private static Lookup createLookup(int tableIndex, @Nullable AccessPath path) {
@@ -210,7 +165,7 @@ final class RowFetcher {
     List<Row> knownRows = new ArrayList<>();
     List<Object> missingKeys = new ArrayList<>();
     for (Object key : keys) {
-      List<Row> known = findRows(new Lookup(tableIndex, path.column(), key));
+      List<Row> known = sharedRows.findRows(new Lookup(tableIndex, path.column(), key));
       if (known == null) {
         missingKeys.add(key);
       } else {
@@ -221,7 +176,7 @@ final class RowFetcher {
       return RowStream.ofRows(knownRows);
     }
     List<Row> indexedRows =
-        path.usesIndex() || !hasDatabase()
+        path.usesIndex()
             ? null
             : scanIndexes
                 .computeIfAbsent(
@@ -245,27 +200,8 @@ final class RowFetcher {
     return rows;
   }
 
-  private @Nullable List<Row> findRows(Lookup lookup) {
-    List<Row> rows = sharedRows.findRows(lookup);
-    if (rows == null && stored != null) {
-      rows = stored.findRows(lookup, subquery.getUsedColumns(lookup.getTableIndex()));
-      budget.chargeRows(rows == null ? 1 : 1 + rows.size());
-      if (rows != null) {
-        sharedRows.offerRows(lookup, rows);
-      }
-    }
-    return rows;
-  }
-
   private RowStream openProbes(int tableIndex, @Nullable AccessPath path) throws SQLException {
-    TableReader database = getReader();
-    return RowStream.ofProbes(database, tableIndex, path, database.planProbes(tableIndex, path));
-  }
 
-  private TableReader getReader() throws MissingLookupException {
-    if (reader == null) {
-      throw new MissingLookupException();
-    }
-    return reader;
+    return RowStream.ofProbes(reader, tableIndex, path, reader.planProbes(tableIndex, path));
   }
 }

@@ -37,14 +37,6 @@ final class SharedRows {
     return capacityBytes - bytes;
   }
 
-  Map<Lookup, List<Row>> getLookups() {
-    return rowsByLookup;
-  }
-
-  long getByteCount() {
-    return bytes;
-  }
-
   long getRowCount() {
     return rowCount;
   }

@@ -18,7 +18,7 @@ public final class SubqueryCache {
 
   private final Schema schema;
   private final IndexLayout layout;
-  private final ReadColumns readColumns;
+
   private final LinkedHashMap<EncodedSubquery, CompiledSubquery> entries =
       new LinkedHashMap<>(64, 0.75f, true);
   private final int[] recentHashes = new int[RECENT_HASH_COUNT];
@@ -27,7 +27,6 @@ public final class SubqueryCache {
   public SubqueryCache(Schema schema) {
     this.schema = schema;
     this.layout = IndexLayout.ofSchema(schema);
-    this.readColumns = new ReadColumns(layout.getTableCount());
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog replaces its schema only after a change.
@@ -56,10 +55,6 @@ public final class SubqueryCache {
     }
     recentHashes[hashIndex] = encoded.hashCode();
     return compiled;
-  }
-
-  public ReadColumns getReadColumns() {
-    return readColumns;
   }
 
   public Schema getSchema() {

@@ -14,7 +14,6 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
-import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
@@ -35,33 +34,14 @@ public final class SubqueryExecution {
       TableReader reader,
       WorkBudget budget,
       long memoryLimit) {
-    this(
-        subquery,
-        selection,
-        new RowFetcher(subquery, budget, reader, null, memoryLimit / 4),
-        budget,
-        memoryLimit);
-  }
-
-  SubqueryExecution(
-      CompiledSubquery subquery,
-      Selection selection,
-      RowFetcher fetcher,
-      WorkBudget budget,
-      long memoryLimit) {
     this.subquery = subquery;
     this.selection = selection;
     this.merged = subquery.getMergedGoals();
     this.task =
         new TaskState(
-            fetcher,
+            new RowFetcher(subquery, budget, reader, memoryLimit / 4),
             budget,
             new ResultCollector(selection, merged.goals().length, memoryLimit, budget));
-  }
-
-  /** Returns the lookups that were read, without a state id, or null if they are too large. */
-  public SubqueryProto.@Nullable Lookups reportLookups() {
-    return task.fetcher().reportLookups();
   }
 
   public SubqueryResult buildTruncatedResult() {
@@ -106,8 +86,8 @@ public final class SubqueryExecution {
     CompiledSubquery.checkSubquery(
         after == null || after.size() == merged.columnCount(),
         "the page's row has another column count");
-    // A sample is no complete lookup, so it is never stored.
-    if (page.order().isEmpty() || !task.fetcher().hasDatabase()) {
+
+    if (page.order().isEmpty()) {
       return selection.filters();
     }
     SortKey key = page.order().get(0);

@@ -9,9 +9,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
 
 /** Evaluates subqueries on the member's own database. */
 public interface SubqueryEvaluator {
@@ -33,27 +31,9 @@ public interface SubqueryEvaluator {
     listener.accept(null);
   }
 
-  /** Asks for a filter of {@code semiJoin} in later summaries. Does not block. */
-  default void requestFilter(SemiJoin semiJoin) {}
-
-  /**
-   * A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL.
-   *
-   * @param reportsLookups whether the caller stores the lookups of the completion
-   */
+  /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
   record Task(
-      long id,
-      String asker,
-      EncodedSubquery subquery,
-      Selection selection,
-      Deadline deadline,
-      boolean reportsLookups) {
-
-    public Task(
-        long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {
-      this(id, asker, subquery, selection, deadline, /* reportsLookups= */ false);
-    }
-
+      long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {
     /** Returns whether the query has so much time left that it waits for a stalled member. */
     public boolean waitsForSlowPeers() {
       return QueryBudget.waitsForSlowPeers(deadline);
@@ -64,20 +44,10 @@ public interface SubqueryEvaluator {
    * The end of one task.
    *
    * @param stateId names the committed state that {@code result} was read from, if any
-   * @param lookups those that the task read, if it asked for them and they are small
    */
-  record Completion(
-      long taskId, SubqueryResult result, long stateId, SubqueryProto.@Nullable Lookups lookups) {
-    public Completion(long taskId, SubqueryResult result, long stateId) {
-      this(taskId, result, stateId, null);
-    }
-
+  record Completion(long taskId, SubqueryResult result, long stateId) {
     Completion withStateId(long newStateId) {
-      return new Completion(
-          taskId,
-          result,
-          newStateId,
-          lookups == null ? null : lookups.toBuilder().setStateId(newStateId).build());
+      return new Completion(taskId, result, newStateId);
     }
 
     public Completion(long taskId, SubqueryResult result) {

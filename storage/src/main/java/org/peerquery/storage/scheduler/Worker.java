@@ -16,7 +16,6 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.NormalFormMonitor;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -210,7 +209,7 @@ public final class Worker implements AutoCloseable {
                           subquery,
                           task.selection(),
                           // The task verifies the keys when it reads these rows again.
-                          createReader(task, subquery, attempt, _ -> {}),
+                          createReader(subquery, attempt, _ -> {}),
                           attempt,
                           memoryLimit)
                       .evaluateSubquery());
@@ -356,30 +355,20 @@ public final class Worker implements AutoCloseable {
   }
 
   private TableReader createReader(
-      Task task,
-      CompiledSubquery subquery,
-      WorkBudget attempt,
-      TableReader.KeyVerifier keyVerifier) {
+      CompiledSubquery subquery, WorkBudget attempt, TableReader.KeyVerifier keyVerifier) {
     return new TableReader(
-        session,
-        getSchema(),
-        task.reportsLookups()
-            ? Objects.requireNonNull(cache).getReadColumns().addColumns(subquery)
-            : subquery::getUsedColumns,
-        attempt,
-        dictionaries,
-        keyVerifier);
+        session, getSchema(), subquery::getUsedColumns, attempt, dictionaries, keyVerifier);
   }
 
   private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
       throws SQLException {
-    TableReader reader = createReader(task, subquery, attempt, this::verifyKey);
+    TableReader reader = createReader(subquery, attempt, this::verifyKey);
     NormalFormMonitor monitor =
         catalog.createNormalFormMonitor(getSchema(), session, () -> attempt.chargeRows(1));
     reader.setNormalFormMonitor(monitor);
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
-    boolean keepsColumns = false;
+
     try {
       verifySpellings(subquery, reader, attempt);
       SubqueryResult result = execution.evaluateSubquery();
@@ -388,20 +377,15 @@ public final class Worker implements AutoCloseable {
         // A table without transactions can have changed since the first check.
         verifySpellings(subquery, reader, attempt);
       }
-      SubqueryProto.Lookups lookups = task.reportsLookups() ? execution.reportLookups() : null;
-      keepsColumns = lookups != null;
-      return new Completion(task.id(), result, 0, lookups);
+      return new Completion(task.id(), result, 0);
     } catch (WorkBudget.StoppedException e) {
       if (attempt.getStopReason() != WorkBudget.StopReason.ROW_LIMIT) {
         throw e;
       }
-      keepsColumns = task.selection().isProbe();
+
       return new Completion(task.id(), execution.buildTruncatedResult());
     } finally {
       counters.addCount(Counter.SQL_EXECUTIONS, reader.getExecutionCount());
-      if (task.reportsLookups() && !keepsColumns) {
-        Objects.requireNonNull(cache).getReadColumns().forgetColumns();
-      }
     }
   }
 

@@ -14,6 +14,8 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
+import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordPlan;
 
 /**
  * Tests the filters of one request against the summaries of its peers. It converts and hashes their
@@ -37,20 +39,36 @@ public final class RequestScreen {
 
   /** Returns true only if {@code subquery} has no row that passes the filters. */
   public boolean excludesSubquery(PeerSubquery.Body subquery, DataSummary summary) {
-    return subquery.excludesFilters(
-        summary.getFingerprint(),
-        filters,
-        new MemoizingTest() {
-          @Override
-          public boolean excludesDomain(int tableIndex, int column, Domain domain) {
-            long key = DataSummary.createKey(tableIndex, column);
-            BloomFilter filter = summary.findFilter(key);
-            if (filter == null && DomainProbe.appliesTo(domain)) {
-              summary.recordMissingFilter(key);
-            }
-            return filter != null && getProbe(domain).isExcludedBy(filter, summary.hasSpellings());
-          }
-        });
+    return subquery.excludesFilters(summary.getFingerprint(), filters, createTest(summary));
+  }
+
+  /**
+   * Returns the fetches of {@code plan} for {@code planFilters}, without those that {@code summary}
+   * excludes. See {@link RecordPlan#listFetches}.
+   */
+  public @Nullable List<RecordFetch> listFetches(
+      RecordPlan plan, List<Selection.Filter> planFilters, @Nullable DataSummary summary) {
+    // The filters of another layout are those of other columns.
+    return summary == null || summary.getFingerprint() == plan.getLayoutFingerprint()
+        ? plan.listFetches(planFilters, createTest(summary))
+        : null;
+  }
+
+  private OutputSources.SourceTest createTest(@Nullable DataSummary summary) {
+    return new MemoizingTest() {
+      @Override
+      public boolean excludesDomain(int tableIndex, int column, Domain domain) {
+        if (summary == null) {
+          return false;
+        }
+        long key = DataSummary.createKey(tableIndex, column);
+        BloomFilter filter = summary.findFilter(key);
+        if (filter == null && DomainProbe.appliesTo(domain)) {
+          summary.recordMissingFilter(key);
+        }
+        return filter != null && getProbe(domain).isExcludedBy(filter, summary.hasSpellings());
+      }
+    };
   }
 
   /**
@@ -115,16 +133,12 @@ public final class RequestScreen {
     return new Domain(domain.allowsKeys(), intervals, domain.patterns());
   }
 
-  List<Selection.Filter> getFilters() {
-    return filters;
-  }
-
-  DomainProbe getProbe(Domain domain) {
+  private DomainProbe getProbe(Domain domain) {
     return probes.computeIfAbsent(domain, DomainProbe::new);
   }
 
   /** May return the result for an equal {@code term} with another {@code variableCount}. */
-  Preimages findPreimages(Term term, int variableCount, Domain domain) {
+  private Preimages findPreimages(Term term, int variableCount, Domain domain) {
     PreimageMemo known = preimages.computeIfAbsent(domain, _ -> new PreimageMemo());
     Preimages found = known.byInstance.get(term);
     if (found == null) {

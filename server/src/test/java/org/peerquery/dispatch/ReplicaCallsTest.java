@@ -3,19 +3,18 @@ package org.peerquery.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
-import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
@@ -41,26 +39,18 @@ import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueType;
-import org.peerquery.proto.SubqueryProto;
-import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
-import org.peerquery.storage.catalog.Catalog;
-import org.peerquery.storage.lookup.Lookup;
-import org.peerquery.storage.lookup.LookupReport;
-import org.peerquery.storage.lookup.StoredLookups;
-import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
-import org.peerquery.storage.snapshot.Snapshot;
-import org.peerquery.storage.snapshot.SnapshotProgress;
-import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.wire.Messages;
 
 /** p0 reads the snapshots of p5, which p6 and p7 may mirror. */
 @Timeout(60)
-class SnapshotReadsTest {
+class ReplicaCallsTest {
   private static final int OWNER_INDEX = 5;
   private static final String OWNER = "p" + OWNER_INDEX;
   private static final EncodedSubquery SUBQUERY =
@@ -76,15 +66,14 @@ class SnapshotReadsTest {
   }
 
   @Test
-  void ownerThatIsDownIsCoveredByItsSummaryAndByCachedLookups() throws SQLException {
+  void ownerThatIsDownIsCoveredByItsSummary() throws SQLException {
     NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
     Dispatcher dispatcher = pinSnapshot(1);
     waitForScreening(dispatcher, snapshot);
-    snapshot.reportsLookups = true;
+
     assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
     network.getPeer(OWNER_INDEX).close();
     assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
-    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
     assertThat(findName(pinSnapshot(2), "Herder").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
   }
 
@@ -103,24 +92,10 @@ class SnapshotReadsTest {
   }
 
   @Test
-  void publishOfTheSameSnapshotEvictsTheLookupsOfADamagedCopy() throws SQLException {
-    NameSnapshot damaged = addSnapshot(OWNER_INDEX, 1, "Kent");
-    damaged.reportsLookups = true;
-    waitForScreening(pinSnapshot(1), damaged);
-    assertThat(findName(pinSnapshot(1), "Kent")).isEqualTo(createResult(1, "Kent"));
-
-    addSnapshot(OWNER_INDEX, 1, "Kant");
-
-    assertThat(findName(network.getDispatcher().pinManifests(createManifests(2, 1)), "Kent"))
-        .isEqualTo(createResult(1));
-  }
-
-  @Test
   void eachQueryReadsTheSnapshotThatItsManifestNames() throws SQLException {
     NameSnapshot first = addSnapshot(OWNER_INDEX, 1, "Kant");
     NameSnapshot second = addSnapshot(OWNER_INDEX, 2, "Herder");
-    first.reportsLookups = true;
-    second.reportsLookups = true;
+
     waitForScreening(pinSnapshot(1), first);
     assertThat(findName(pinSnapshot(2), "Herder")).isEqualTo(createResult(2, "Herder"));
     waitForScreening(pinSnapshot(2), second);
@@ -141,6 +116,38 @@ class SnapshotReadsTest {
     network.getPeer(7).close();
     assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
     assertThat(findName(dispatcher, "Kant").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+  }
+
+  @Test
+  void snapshotIsReadWithoutItsRelay() throws SQLException {
+    addSnapshot(OWNER_INDEX, 1, "Kant");
+    AtomicInteger relayedCount = new AtomicInteger();
+    for (int index = 1; index <= 2; index++) {
+      network.replaceRelaying(
+          index,
+          (transport, stream) -> {
+            relayedCount.incrementAndGet();
+            return new RelaySession(stream, transport.getEventLoop(), new Relay(transport));
+          });
+    }
+
+    assertThat(findName(pinSnapshot(1), "Kant")).isEqualTo(createResult(1, "Kant"));
+    assertThat(relayedCount).hasValue(0);
+  }
+
+  @Test
+  void ownerThatTheCoordinatorCannotReachIsReadThroughARelay() throws SQLException {
+    addSnapshot(OWNER_INDEX, 1, "Kant");
+    StaticAddressBook directory = network.detachDirectory(0);
+    Member owner = Objects.requireNonNull(directory.findMember(OWNER));
+    network.getPeer(7).close();
+    directory.putMember(
+        new Member(
+            OWNER, "127.0.0.1", network.getPeer(7).getPort(), Set.of(), owner.fingerprint()));
+
+    waitUntil(
+        "a detour is found",
+        () -> findName(pinSnapshot(1), "Kant").equals(createResult(1, "Kant")));
   }
 
   @Test
@@ -255,52 +262,6 @@ class SnapshotReadsTest {
   }
 
   @Test
-  void emptyResultsMakeTheCoordinatorFetchTheFilterOfASemiJoin(@TempDir Path directory)
-      throws Exception {
-    Catalog catalog =
-        SqliteFixture.createCatalog(
-            directory,
-            """
-        CREATE TABLE letter (sender_id INTEGER);
-        CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
-        INSERT INTO letter VALUES (1);
-        INSERT INTO person VALUES ('Kant', 1), ('Herder', 2);
-        """,
-            "tables: all");
-    try (SnapshotStore store =
-        new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters())) {
-      List<String> names = List.of("Kant", "Herder");
-      for (int senderId = 1; senderId <= 2; senderId++) {
-        SqliteFixture.executeSql(directory, "UPDATE letter SET sender_id = " + senderId);
-        Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
-        network.addSnapshot(OWNER_INDEX, OWNER, snapshot.getId(), snapshot);
-        Dispatcher dispatcher =
-            network.getDispatcher().pinManifests(createManifests(senderId, snapshot.getId()));
-        EncodedSubquery senders =
-            GoalCodec.encodeSubquery(
-                new Subquery(
-                    snapshot.getLayout().computeFingerprint(),
-                    List.of(
-                        Subqueries.createGoal(
-                            List.of(Subqueries.createAtom(0, 1), Subqueries.createAtom(1, 0, 1)),
-                            0))));
-        String sender = names.get(senderId - 1);
-        String other = names.get(2 - senderId);
-        waitUntil(
-            "only the search for the sender is sent",
-            () -> {
-              long sentCount = ((ScreeningDispatcher) dispatcher).counters().sent.sum();
-              assertThat(dispatchSearch(dispatcher, senders, other, 256, 30_000).join())
-                  .containsExactly(createResult(snapshot.getId()));
-              assertThat(dispatchSearch(dispatcher, senders, sender, 256, 30_000).join())
-                  .containsExactly(createResult(snapshot.getId(), sender));
-              return ((ScreeningDispatcher) dispatcher).counters().sent.sum() == sentCount + 1;
-            });
-      }
-    }
-  }
-
-  @Test
   void replicaThatFailedLongestAgoIsPreferredUntilThePenaltyEnds() {
     ReplicaSelector selector = new ReplicaSelector();
     List.of("p7", OWNER, "p6").forEach(selector::recordFailure);
@@ -409,7 +370,6 @@ class SnapshotReadsTest {
     private final String name;
     private final DataSummary summary;
     private final AtomicInteger taskCount = new AtomicInteger();
-    private volatile boolean reportsLookups;
 
     NameSnapshot(long snapshotId, String name) throws SQLException {
       this(snapshotId, name, Messages.PERIOD_REVISION);
@@ -430,29 +390,8 @@ class SnapshotReadsTest {
             task.selection().filters().getFirst().domain().contains(name)
                 ? createResult(summary.getStateId(), name)
                 : summary.getEmptyResult();
-        listener.accept(
-            List.of(
-                new Completion(
-                    task.id(),
-                    result,
-                    result.stateId(),
-                    reportsLookups && task.reportsLookups() ? reportLookup() : null)));
+        listener.accept(List.of(new Completion(task.id(), result)));
       }
-    }
-
-    private SubqueryProto.Lookups reportLookup() {
-      var empty =
-          SubqueryProto.Lookups.newBuilder()
-              .setLayoutFingerprint(1)
-              .addColumnAccess(ByteString.copyFrom(new byte[1]))
-              .build();
-      return LookupReport.encodeLookups(
-              new StoredLookups(empty).getLayout(),
-              Map.of(new Lookup(0, 0, name), createResult(0, name).rows()),
-              _ -> BitSet.valueOf(new long[] {1}))
-          .toBuilder()
-          .setStateId(summary.getStateId())
-          .build();
     }
 
     @Override

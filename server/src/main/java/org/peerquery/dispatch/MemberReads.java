@@ -1,0 +1,239 @@
+package org.peerquery.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SelectionCodec;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.storage.summary.DataSummary;
+
+/**
+ * Obtains each member's result in one dispatch: from its summary, from its records, or else by
+ * sending its subquery. It screens on the dispatching thread, and is then confined to the event
+ * loop.
+ *
+ * <p>A manifest fixes the state of a snapshot member. A live member's result that follows from a
+ * summary or from cached records is <i>predicted</i>. It counts once the {@link SummaryChecker} has
+ * confirmed that summary. Otherwise the subquery is sent after all.
+ */
+final class MemberReads {
+  /** One core assembles so many goals in about 100 ms. */
+  private static final int MIN_PARALLEL_GOAL_COUNT = 3_000;
+
+  private record Prediction(MemberRead read, SubqueryResult result) {}
+
+  private final Dispatch dispatch;
+  private final SummaryChecker checker;
+  private final RecordCache cache;
+  private final ReplicaCalls replicaCalls;
+  private final RecordReads recordReads;
+  private final ResultCollector collector;
+  private final long startNanos;
+  private final List<MemberRead> subqueryReads = new ArrayList<>();
+  private final List<MemberRequest> firstRequests = new ArrayList<>();
+  private final List<Prediction> predictions = new ArrayList<>();
+  private int liveCount;
+  private int confirmedCount;
+
+  MemberReads(
+      Dispatch dispatch, SummaryChecker checker, RecordCache cache, ReplicaCalls replicaCalls) {
+    this.dispatch = dispatch;
+    this.checker = checker;
+    this.cache = cache;
+    this.replicaCalls = replicaCalls;
+    this.recordReads = new RecordReads(dispatch, this, cache);
+    this.collector = dispatch.collector();
+    this.startNanos = dispatch.header().deadline().getStartNanos();
+  }
+
+  /** {@code manifest} is null if the peer of {@code subquery} is live. */
+  void screenSubquery(int index, PeerSubquery subquery, @Nullable Manifest manifest) {
+    Selection selection = dispatch.selection();
+    String peer = subquery.peer();
+    // A peer counts the requests of a shared snapshot, so it must receive each.
+    DataSummary summary = selection.snapshot() == null ? dispatch.findSummary(peer) : null;
+    boolean isConfirmed = manifest != null;
+    if (manifest == null) {
+      liveCount++;
+      SummaryChecker.Observation observation =
+          summary == null ? null : checker.findObservation(peer, startNanos);
+      if (summary != null && observation != null && observation.failure() == null) {
+        isConfirmed = observation.summaryId() == summary.getId();
+        confirmedCount += isConfirmed ? 1 : 0;
+        if (!isConfirmed) {
+          markOutdated(peer, summary);
+          summary = null;
+        }
+      }
+    } else if (summary != null && summary.getStateId() != manifest.snapshotId()) {
+      summary = null;
+    }
+    List<Selection.Filter> filters =
+        summary == null
+            ? selection.filters()
+            : dispatch.screen().narrowFilters(subquery.body(), summary);
+    if (filters == null) {
+      SubqueryResult empty = Objects.requireNonNull(summary).getEmptyResult();
+      if (isConfirmed) {
+        collector.presetResult(index, empty);
+      } else {
+        presetResult(
+            new MemberRead(index, subquery, null, summary, selection.filters(), false), empty);
+      }
+      return;
+    }
+    dispatch.counters().candidates.increment();
+    MemberRead read = new MemberRead(index, subquery, manifest, summary, filters, isConfirmed);
+    if (selection.snapshot() != null || !recordReads.addRead(read)) {
+      subqueryReads.add(read);
+    }
+  }
+
+  /** Receives a result that needed no request, during the screening. */
+  void presetResult(MemberRead read, SubqueryResult result) {
+    if (!collector.reserveRows(result)) {
+      return;
+    }
+    if (read.isConfirmed()) {
+      collector.presetResult(read.index(), result);
+    } else {
+      predictions.add(new Prediction(read, result));
+    }
+  }
+
+  /** Ends the screening, and encodes the requests. Many goals are assembled on several cores. */
+  void prepareRequests() {
+    recordReads.prepareFetches(subqueryReads::add);
+    int goalCount = 0;
+    for (MemberRead read : subqueryReads) {
+      goalCount += read.subquery().body().isAssembled() ? 0 : read.subquery().paths().size();
+    }
+    (goalCount < MIN_PARALLEL_GOAL_COUNT ? subqueryReads.stream() : subqueryReads.parallelStream())
+        .filter(_ -> !dispatch.header().deadline().isExpired())
+        .map(this::createSubqueryRequest)
+        .forEachOrdered(firstRequests::add);
+  }
+
+  void startCalls() {
+    firstRequests.addAll(recordReads.startFetches());
+    // A later round, or one after slow planning, has seen a batch pass.
+    sendRequests(
+        firstRequests, 2 * confirmedCount > liveCount ? Priority.URGENT : Priority.BATCHED);
+    predictions.forEach(this::confirmPrediction);
+  }
+
+  /**
+   * Receives a result from records that have arrived.
+   *
+   * @param isCurrent whether the member has read their state after the query began
+   */
+  void setResult(MemberRead read, SubqueryResult result, boolean isCurrent) {
+    if (!collector.isPending(read.index()) || !collector.reserveRows(result)) {
+      return;
+    }
+    if (isCurrent || read.isConfirmed()) {
+      collector.setResult(read.index(), result);
+    } else {
+      confirmPrediction(new Prediction(read, result));
+    }
+  }
+
+  /** Assembles the subquery of {@code read} on another thread, and sends it. */
+  void sendSubquery(MemberRead read) {
+    if (collector.isPending(read.index())) {
+      var _ =
+          CompletableFuture.supplyAsync(
+                  () -> createSubqueryRequest(read), Thread::startVirtualThread)
+              .thenAcceptAsync(this::sendLateRequest, dispatch::runOnEventLoop);
+    }
+  }
+
+  /** Sends the subquery of {@code read}, whose member is no longer in the presumed state. */
+  void resendSubquery(MemberRead read) {
+    DataSummary summary = read.summary();
+    if (summary != null && read.manifest() == null && !collector.isFinished()) {
+      markOutdated(read.getPeer(), summary);
+    }
+    sendSubquery(read.omitSummary(dispatch.selection().filters()));
+  }
+
+  void sendLateRequest(MemberRequest request) {
+    sendRequests(List.of(request), Priority.URGENT);
+  }
+
+  private void markOutdated(String peer, DataSummary summary) {
+    dispatch.summaries().markOutdated(peer, summary);
+    cache.dropState(peer, summary.getId());
+  }
+
+  /** Assembles the subquery, so the event loop must not call this. Thread-safe. */
+  @SuppressWarnings("ReferenceEquality") // narrowFilters returns its argument if it drops nothing.
+  private MemberRequest createSubqueryRequest(MemberRead read) {
+    dispatch.counters().assembled.increment();
+    boolean isNarrowed = read.filters() != dispatch.selection().filters();
+    return new MemberRequest(
+        read,
+        dispatch.createTarget(
+            read,
+            read.subquery().subquery(),
+            isNarrowed ? SelectionCodec.encodeSelection(dispatch.selectRows(read)) : null),
+        encodedResult -> collector.decodeResult(read.index(), encodedResult),
+        result -> {
+          if (isNarrowed
+              && result.failure() == null
+              && !Objects.equals(read.findStateId(), result.stateId())) {
+            // Another state can have the values that were dropped from the selection.
+            resendSubquery(read);
+          } else {
+            collector.setResult(read.index(), result);
+          }
+        });
+  }
+
+  private void sendRequests(List<MemberRequest> requests, Priority livePriority) {
+    List<MemberRequest> snapshotRequests = new ArrayList<>();
+    List<MemberRequest> liveRequests = new ArrayList<>();
+    for (MemberRequest request : requests) {
+      (request.read().manifest() == null ? liveRequests : snapshotRequests).add(request);
+    }
+    replicaCalls.sendRequests(snapshotRequests);
+    dispatch.sendTargets(
+        liveRequests.stream().map(MemberRequest::target).toList(),
+        livePriority,
+        (index, encodedResult) -> {
+          MemberRequest request = liveRequests.get(index);
+          SubqueryResult result = request.decoder().apply(encodedResult);
+          if (result != null) {
+            request.listener().accept(result);
+          }
+        });
+  }
+
+  private void confirmPrediction(Prediction prediction) {
+    MemberRead read = prediction.read;
+    checker.awaitObservation(
+        read.getPeer(),
+        startNanos,
+        observation -> {
+          if (observation.failure() == UnreachedReason.TIMEOUT
+              && QueryBudget.waitsForSlowPeers(dispatch.header().deadline())) {
+            // A check fails as soon as its peer is silent, but a subquery waits.
+            sendSubquery(read.omitSummary(dispatch.selection().filters()));
+          } else if (observation.failure() != null) {
+            collector.setResult(read.index(), SubqueryResult.ofFailure(observation.failure()));
+          } else if (observation.summaryId() == Objects.requireNonNull(read.summary()).getId()) {
+            collector.setResult(read.index(), prediction.result);
+          } else {
+            resendSubquery(read);
+          }
+        });
+  }
+}

@@ -1,0 +1,222 @@
+package org.peerquery.dispatch;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
+import org.peerquery.record.RecordSet;
+import org.peerquery.storage.operator.MemoryEstimates;
+import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
+
+/**
+ * The records that a coordinator has fetched, of one state of each member. They name no asker or
+ * mapping, so they serve every query for the same values. Thread-safe.
+ */
+final class RecordCache {
+  /** Bounds how long an idle coordinator holds rows whose withdrawal it has not seen. */
+  private static final Duration ENTRY_LIFETIME = Duration.ofMinutes(10);
+
+  private static final int ENTRY_OVERHEAD_BYTES = 400;
+
+  /** A key holds the values of a selection as objects. */
+  private static final int KEY_BYTES_PER_ENCODED_BYTE = 6;
+
+  /** One committed state of a member, compared by identity. */
+  static final class State {
+    private final long id;
+
+    /** A repaired snapshot keeps its id, so only this evicts the rows of a damaged file. */
+    private final long manifestRevision;
+
+    /** An upgrade keeps the id too, and can correct how rows are read. */
+    private final @Nullable Member member;
+
+    private final Set<Key> keys = ConcurrentHashMap.newKeySet();
+    private volatile boolean isDropped;
+
+    private State(long id, long manifestRevision, @Nullable Member member) {
+      this.id = id;
+      this.manifestRevision = manifestRevision;
+      this.member = member;
+    }
+  }
+
+  record Key(State state, Object fetchKey) {}
+
+  /**
+   * The outcome of one fetch.
+   *
+   * @param records null if the member could not supply them
+   * @param exceededRowLimit the highest row limit with which a fetch has failed, or 0
+   * @param selectionBytes the encoded size of the fetch's selection
+   */
+  record Entry(@Nullable RecordSet records, int exceededRowLimit, int selectionBytes) {
+    int estimateBytes() {
+      return Math.clamp(
+          ENTRY_OVERHEAD_BYTES
+              + (long) KEY_BYTES_PER_ENCODED_BYTE * selectionBytes
+              + (records == null ? 0 : records.estimateBytes(MemoryEstimates::estimateBytes)),
+          0,
+          Integer.MAX_VALUE);
+    }
+  }
+
+  private final AddressBook addressBook;
+  private final long maxBytes;
+  private final Map<String, State> states = new ConcurrentHashMap<>();
+
+  /** The other queries that wait for each running fetch. Confined to the event loop. */
+  private final Map<Key, List<Consumer<@Nullable Entry>>> fetchWaiters = new HashMap<>();
+
+  /** Created with the first state, since most peers never coordinate. */
+  private volatile @Nullable Cache<Key, Entry> entries;
+
+  private volatile Manifests manifests = Manifests.EMPTY;
+
+  RecordCache(AddressBook addressBook, long maxBytes) {
+    this.addressBook = addressBook;
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Returns the state to cache the records of {@code peer} under, and drops its other one. Returns
+   * null if a newer manifest has replaced it.
+   *
+   * @param id that of a snapshot, or of a live member's summary
+   * @param manifestRevision 0 for a live member
+   */
+  @Nullable State findState(String peer, long id, long manifestRevision) {
+    State state = states.get(peer);
+    return state != null && state.id == id && state.manifestRevision == manifestRevision
+        ? state
+        : replaceState(peer, id, manifestRevision);
+  }
+
+  @Nullable Entry findEntry(Key key) {
+    return getEntries().getIfPresent(key);
+  }
+
+  /** Keeps the records of {@code key} if {@code entry} has none. */
+  void putEntry(Key key, Entry entry) {
+    getEntries()
+        .asMap()
+        .compute(
+            key,
+            (_, previous) -> {
+              // A concurrent drop either sees this key, or is seen here.
+              key.state.keys.add(key);
+              if (key.state.isDropped) {
+                return null;
+              }
+              return entry.records == null && previous != null && previous.records != null
+                  ? new Entry(previous.records, entry.exceededRowLimit, entry.selectionBytes)
+                  : entry;
+            });
+  }
+
+  /** Returns the waiters of each running fetch that other queries may join. On the event loop. */
+  Map<Key, List<Consumer<@Nullable Entry>>> getFetchWaiters() {
+    return fetchWaiters;
+  }
+
+  long getByteCount() {
+    Cache<Key, Entry> cache = entries;
+    return cache == null ? 0 : cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  /** Drops the states that {@code offered} replaces, if it is newer than any before. */
+  void offerManifests(Manifests offered) {
+    if (offered.dataVersion() > manifests.dataVersion()) {
+      synchronized (this) {
+        if (offered.dataVersion() > manifests.dataVersion()) {
+          manifests = offered;
+          dropStates((peer, state) -> state.manifestRevision != getManifestRevision(peer));
+        }
+      }
+    }
+  }
+
+  /** Drops the states of the members that have left or changed. */
+  void updateMembers() {
+    dropStates((peer, state) -> !Objects.equals(state.member, addressBook.findMember(peer)));
+  }
+
+  /** Drops the state of {@code peer} if it has {@code id}. */
+  void dropState(String peer, long id) {
+    State state = states.get(peer);
+    if (state != null && state.id == id) {
+      removeState(peer, state);
+    }
+  }
+
+  private synchronized @Nullable State replaceState(String peer, long id, long manifestRevision) {
+    if (manifestRevision != getManifestRevision(peer)) {
+      return null;
+    }
+    if (entries == null) {
+      entries = createEntries();
+    }
+    State previous = states.get(peer);
+    if (previous != null) {
+      if (previous.id == id) {
+        return previous;
+      }
+      removeState(peer, previous);
+    }
+    State state = new State(id, manifestRevision, addressBook.findMember(peer));
+    states.put(peer, state);
+    return state;
+  }
+
+  private long getManifestRevision(String peer) {
+    Manifest manifest = manifests.findSnapshotManifest(peer);
+    return manifest == null ? 0 : manifest.revision();
+  }
+
+  private void dropStates(BiPredicate<String, State> isOutdated) {
+    states.forEach(
+        (peer, state) -> {
+          if (isOutdated.test(peer, state)) {
+            removeState(peer, state);
+          }
+        });
+  }
+
+  private void removeState(String peer, State state) {
+    states.remove(peer, state);
+    state.isDropped = true;
+    getEntries().invalidateAll(state.keys);
+  }
+
+  private Cache<Key, Entry> getEntries() {
+    return Objects.requireNonNull(entries);
+  }
+
+  private Cache<Key, Entry> createEntries() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .scheduler(Scheduler.systemScheduler())
+        .maximumWeight(maxBytes)
+        .weigher((Key _, Entry entry) -> entry.estimateBytes())
+        .expireAfterWrite(ENTRY_LIFETIME)
+        .evictionListener(
+            (key, _, _) -> {
+              if (key != null) {
+                key.state.keys.remove(key);
+              }
+            })
+        .build();
+  }
+}

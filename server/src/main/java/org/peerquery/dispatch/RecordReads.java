@@ -1,0 +1,370 @@
+package org.peerquery.dispatch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.dispatch.RecordCache.Entry;
+import org.peerquery.dispatch.RecordCache.Key;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SelectionCodec;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.record.RecordBody;
+import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordPlan;
+import org.peerquery.record.RecordRequest;
+import org.peerquery.record.RecordSet;
+import org.peerquery.storage.operator.RecordEvaluation;
+import org.peerquery.storage.summary.DataSummary;
+
+/**
+ * Computes the results of one dispatch from the members' records, which are cached or fetched. It
+ * reads the cache on the dispatching thread, and is then confined to the event loop, on which it
+ * evaluates nothing.
+ */
+final class RecordReads {
+  /** A record takes one row of a fetch for each of its stored rows. */
+  private static final int MAX_ROW_LIMIT = 4_096;
+
+  /** A member computes a page or a count without sending all rows. */
+  private static final int MAX_PARTIAL_ROW_LIMIT = 1_024;
+
+  /** The fetches of one dispatch share this many rows, but each may have {@link #MIN_ROW_LIMIT}. */
+  private static final int TOTAL_ROW_LIMIT = 100_000;
+
+  private static final int MIN_ROW_LIMIT = 256;
+
+  /** Larger replies are not decoded, and count as too many rows. */
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+
+  private static final int SMALL_REPLY_BYTES = 4 << 10;
+
+  /** Beyond this, one dispatch decodes only small replies. */
+  private static final long MAX_TOTAL_REPLY_BYTES = MemoryPool.SHARED.getDispatchLimit() / 16;
+
+  /** The records of one member. They must all be of one state. */
+  private final class Read {
+    final MemberRead member;
+    final RecordPlan plan;
+    final List<RecordFetch> fetches;
+
+    /** Null if the records are not cached. */
+    final RecordCache.@Nullable State state;
+
+    final @Nullable RecordSet[] recordSets;
+    final List<Miss> misses = new ArrayList<>(0);
+    int missingCount;
+
+    /** Null until the first reply, if neither a manifest nor a summary names the state. */
+    @Nullable Long stateId;
+
+    /** The highest row limit that one of the fetches is known to exceed. */
+    int exceededRowLimit;
+
+    /** Whether the member has read {@link #stateId} after this query began. */
+    boolean isCurrent;
+
+    boolean isAbandoned;
+
+    Read(
+        MemberRead member,
+        RecordPlan plan,
+        List<RecordFetch> fetches,
+        RecordCache.@Nullable State state) {
+      this.member = member;
+      this.plan = plan;
+      this.fetches = fetches;
+      this.state = state;
+      this.stateId = member.findStateId();
+      this.recordSets = new RecordSet[fetches.size()];
+      this.missingCount = fetches.size();
+    }
+
+    @Nullable Key createKey(int fetchIndex) {
+      return state == null ? null : new Key(state, fetches.get(fetchIndex).getKey());
+    }
+
+    /** Returns whether {@code entry} has the records of the fetch at {@code fetchIndex}. */
+    boolean offerEntry(int fetchIndex, @Nullable Entry entry) {
+      if (entry == null) {
+        return false;
+      }
+      RecordSet records = entry.records();
+      if (records == null || !fetches.get(fetchIndex).isServedBy(records)) {
+        exceededRowLimit = Math.max(exceededRowLimit, entry.exceededRowLimit());
+        return false;
+      }
+      recordSets[fetchIndex] = records;
+      missingCount--;
+      return true;
+    }
+
+    boolean isPending() {
+      return !isAbandoned && collector.isPending(member.index());
+    }
+
+    /** Returns null if the work is left to the member. */
+    @Nullable SubqueryResult evaluateRecords() {
+      SubqueryResult result =
+          RecordEvaluation.evaluateRecords(
+              plan,
+              fetches,
+              Arrays.stream(recordSets).map(Objects::requireNonNull).toList(),
+              dispatch.selectRows(member),
+              dispatch.header().deadline());
+      return result == null ? null : result.withStateId(Objects.requireNonNull(stateId));
+    }
+  }
+
+  /** A fetch whose records were not cached. */
+  private record Miss(
+      Read read, int fetchIndex, @Nullable Key key, RecordRequest request, Target target) {}
+
+  private final Dispatch dispatch;
+  private final MemberReads members;
+  private final RecordCache cache;
+  private final ResultCollector collector;
+  private final List<Read> incompleteReads = new ArrayList<>();
+  private int rowLimit;
+  private long replyBytes;
+
+  RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache) {
+    this.dispatch = dispatch;
+    this.members = members;
+    this.cache = cache;
+    this.collector = dispatch.collector();
+  }
+
+  /** Returns false if {@code member} needs its subquery. Otherwise the result will follow. */
+  boolean addRead(MemberRead member) {
+    RecordCache.State state = findState(member);
+    // Without a cache, a fetch only saves the assembly. A view can change without a commit.
+    RecordPlan plan =
+        state == null && (member.subquery().body().isAssembled() || member.summary() != null)
+            ? null
+            : RecordBody.findRecordPlan(member.subquery());
+    List<RecordFetch> fetches =
+        plan == null
+            ? null
+            : dispatch.screen().listFetches(plan, member.filters(), member.summary());
+    // Without a summary, only a single reply is known to be of one state.
+    if (plan == null || fetches == null || (fetches.size() != 1 && member.findStateId() == null)) {
+      return false;
+    }
+    Read read = new Read(member, plan, fetches, state);
+    for (int index = 0; index < fetches.size(); index++) {
+      Key key = read.createKey(index);
+      read.offerEntry(index, key == null ? null : cache.findEntry(key));
+    }
+    if (read.missingCount > 0) {
+      incompleteReads.add(read);
+      return true;
+    }
+    SubqueryResult result = read.evaluateRecords();
+    if (result != null) {
+      dispatch.counters().cached.increment();
+      members.presetResult(member, result);
+    }
+    return result != null;
+  }
+
+  /** Encodes the fetches, and passes {@code subqueryListener} the members with too many records. */
+  void prepareFetches(Consumer<MemberRead> subqueryListener) {
+    Selection selection = dispatch.selection();
+    rowLimit =
+        Math.clamp(
+            TOTAL_ROW_LIMIT / Math.max(1, incompleteReads.size()),
+            MIN_ROW_LIMIT,
+            selection.page() == null && selection.count() == null
+                ? MAX_ROW_LIMIT
+                : MAX_PARTIAL_ROW_LIMIT);
+    for (Read read : incompleteReads) {
+      if (read.exceededRowLimit >= rowLimit) {
+        subqueryListener.accept(read.member);
+        continue;
+      }
+      for (int index = 0; index < read.fetches.size(); index++) {
+        if (read.recordSets[index] == null) {
+          read.misses.add(createMiss(read, index));
+        }
+      }
+    }
+  }
+
+  /** Returns the fetches to send, without those that another query has sent. On the event loop. */
+  List<MemberRequest> startFetches() {
+    List<MemberRequest> requests = new ArrayList<>();
+    Map<Key, List<Consumer<@Nullable Entry>>> running = cache.getFetchWaiters();
+    // The others must not wait for a silent member as long as such a query does.
+    boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
+    for (Read read : incompleteReads) {
+      for (Miss miss : read.misses) {
+        Key key = miss.key;
+        List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
+        if (waiters != null) {
+          dispatch.counters().sharedFetches.increment();
+          waiters.add(entry -> handleSharedEntry(miss, entry));
+        } else {
+          requests.add(createRequest(miss, key != null && mayShare ? shareFetch(key) : _ -> {}));
+        }
+      }
+    }
+    return requests;
+  }
+
+  private RecordCache.@Nullable State findState(MemberRead member) {
+    Manifest manifest = member.manifest();
+    DataSummary summary = member.summary();
+    if (manifest != null) {
+      return cache.findState(member.getPeer(), manifest.snapshotId(), manifest.revision());
+    }
+    return summary != null && summary.hasRepeatableResults()
+        ? cache.findState(member.getPeer(), summary.getId(), 0)
+        : null;
+  }
+
+  private Miss createMiss(Read read, int fetchIndex) {
+    RecordRequest request = read.fetches.get(fetchIndex).createRequest();
+    Selection selection = new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true);
+    return new Miss(
+        read,
+        fetchIndex,
+        read.createKey(fetchIndex),
+        request,
+        dispatch.createTarget(
+            read.member, request.getSubquery(), SelectionCodec.encodeSelection(selection)));
+  }
+
+  /** Returns the action that passes an outcome to the waiters. The dispatch's end passes null. */
+  private Consumer<@Nullable Entry> shareFetch(Key key) {
+    List<Consumer<@Nullable Entry>> waiters = new ArrayList<>(0);
+    cache.getFetchWaiters().put(key, waiters);
+    boolean[] isPublished = {false};
+    Consumer<@Nullable Entry> publisher =
+        entry -> {
+          if (!isPublished[0]) {
+            isPublished[0] = true;
+            cache.getFetchWaiters().remove(key);
+            waiters.forEach(waiter -> waiter.accept(entry));
+          }
+        };
+    collector.addCancellation(() -> publisher.accept(null));
+    return publisher;
+  }
+
+  private MemberRequest createRequest(Miss miss, Consumer<@Nullable Entry> publisher) {
+    dispatch.counters().fetches.increment();
+    return new MemberRequest(
+        miss.read.member,
+        miss.target,
+        this::decodeReply,
+        result -> publisher.accept(handleReply(miss, result)));
+  }
+
+  private SubqueryResult decodeReply(byte[] encodedResult) {
+    if (encodedResult.length > MAX_REPLY_BYTES
+        || (replyBytes > MAX_TOTAL_REPLY_BYTES && encodedResult.length > SMALL_REPLY_BYTES)) {
+      return SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT);
+    }
+    replyBytes += encodedResult.length;
+    return Results.decodeOrFail(encodedResult);
+  }
+
+  /** Returns the entry for the cache, or null if {@code result} says nothing about its state. */
+  private @Nullable Entry handleReply(Miss miss, SubqueryResult result) {
+    Read read = miss.read;
+    UnreachedReason failure = result.failure();
+    // A fetch can read a column that the member refuses, and that its subquery does not need.
+    if (failure != null
+        && failure != UnreachedReason.ROW_LIMIT
+        && failure != UnreachedReason.DATABASE_ERROR
+        && failure != UnreachedReason.LAYOUT_CHANGED) {
+      if (read.isPending()) {
+        collector.setResult(read.member.index(), SubqueryResult.ofFailure(failure));
+      }
+      return null;
+    }
+    if (failure == null) {
+      if (read.stateId != null && read.stateId != result.stateId()) {
+        if (abandonRead(read)) {
+          members.resendSubquery(read.member);
+        }
+        return null;
+      }
+      read.stateId = result.stateId();
+      read.isCurrent = true;
+    }
+    RecordSet records = failure == null ? readRecords(miss, result) : null;
+    Entry entry =
+        new Entry(
+            records,
+            records == null ? rowLimit : 0,
+            Objects.requireNonNull(miss.target.selection()).length);
+    if (miss.key != null) {
+      cache.putEntry(miss.key, entry);
+    }
+    if (!acceptEntry(miss, entry) && abandonRead(read)) {
+      members.sendSubquery(read.member);
+    }
+    return entry;
+  }
+
+  private static @Nullable RecordSet readRecords(Miss miss, SubqueryResult result) {
+    try {
+      return miss.request.readRecords(result.rows());
+    } catch (PeerQueryException malformed) {
+      return null;
+    }
+  }
+
+  /** A failure of the other query's fetch, such as its timeout, need not be this one's. */
+  private void handleSharedEntry(Miss miss, @Nullable Entry entry) {
+    Read read = miss.read;
+    if (!read.isPending() || acceptEntry(miss, entry)) {
+      return;
+    }
+    if (read.exceededRowLimit < rowLimit) {
+      members.sendLateRequest(createRequest(miss, _ -> {}));
+    } else if (abandonRead(read)) {
+      members.sendSubquery(read.member);
+    }
+  }
+
+  /** Returns whether {@code entry} serves {@code miss}. The last one starts the evaluation. */
+  private boolean acceptEntry(Miss miss, @Nullable Entry entry) {
+    Read read = miss.read;
+    boolean isServed = read.offerEntry(miss.fetchIndex, entry);
+    if (read.missingCount == 0 && read.isPending()) {
+      dispatch.executor().execute(() -> evaluateArrivedRecords(read));
+    }
+    return isServed;
+  }
+
+  private void evaluateArrivedRecords(Read read) {
+    if (!collector.isFinished()) {
+      SubqueryResult result = read.evaluateRecords();
+      dispatch.runOnEventLoop(
+          () -> {
+            if (result == null) {
+              members.sendSubquery(read.member);
+            } else {
+              members.setResult(read.member, result, read.isCurrent);
+            }
+          });
+    }
+  }
+
+  /** Returns whether {@code read} was pending, so that its member now needs the subquery. */
+  private boolean abandonRead(Read read) {
+    boolean wasPending = read.isPending();
+    read.isAbandoned = true;
+    return wasPending;
+  }
+}

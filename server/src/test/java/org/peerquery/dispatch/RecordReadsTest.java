@@ -1,0 +1,249 @@
+package org.peerquery.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
+import org.peerquery.model.MirrorSet;
+import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.PersonDatabase;
+import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotStore;
+
+/** p0 caches the records of the snapshots of p5, whose replica offers no summary. */
+@Timeout(60)
+@SuppressWarnings("NullAway.Init") // JUnit sets the directory before the other fields.
+class RecordReadsTest {
+  private static final int OWNER_INDEX = 5;
+  private static final String OWNER = "p" + OWNER_INDEX;
+
+  @TempDir Path directory;
+  private final TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1);
+  private final AtomicInteger taskCount = new AtomicInteger();
+  private volatile CompletableFuture<Boolean> replyPermit = CompletableFuture.completedFuture(true);
+  private Catalog catalog;
+  private SnapshotStore store;
+  private Snapshot snapshot;
+  private PlannedNames names;
+
+  @BeforeEach
+  void publishSnapshot() throws Exception {
+    catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE person (name TEXT); INSERT INTO person VALUES ('Kant'), ('Hamann');",
+            "tables: all");
+    store = new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters());
+    snapshot = exportSnapshot();
+    names = new PlannedNames(OWNER, snapshot.getLayout());
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+    store.close();
+  }
+
+  @Test
+  void cachedRecordsCoverAnOwnerThatIsDown() {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(snapshot));
+
+    network.getPeer(OWNER_INDEX).close();
+
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(snapshot));
+    assertThat(findName(dispatcher, "Hamann").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+    assertThat(names.getAssemblyCount()).isZero();
+    assertThat(dispatcher.getCounters())
+        .containsEntry("dispatch_cached_results", 2L)
+        .containsEntry("dispatch_record_fetches", 3L);
+  }
+
+  @Test
+  void withdrawnRowsLeaveTheCacheAndServeOnlyTheirDataVersion() throws Exception {
+    Dispatcher earlier = pinSnapshot(1, snapshot);
+    assertThat(findName(earlier, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    RecordCache cache = ((ScreeningDispatcher) earlier).records();
+    assertThat(cache.getByteCount()).isPositive();
+    SqliteFixture.executeSql(directory, "DELETE FROM person WHERE name = 'Kant'");
+    Snapshot next = exportSnapshot();
+
+    Dispatcher later = pinSnapshot(2, next);
+    assertThat(cache.getByteCount()).isZero();
+    assertThat(findName(earlier, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(cache.getByteCount()).isZero();
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(findName(later, "Kant")).isEqualTo(createResult(next));
+      assertThat(findName(earlier, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    }
+  }
+
+  @Test
+  void newManifestOfTheSameSnapshotEvictsTheRecordsOfADamagedCopy() {
+    findName(pinSnapshot(1, snapshot), "Kant");
+    findName(pinSnapshot(1, snapshot), "Kant");
+    assertThat(taskCount).hasValue(1);
+
+    assertThat(findName(pinSnapshot(2, snapshot), "Kant"))
+        .isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(taskCount).hasValue(2);
+  }
+
+  @Test
+  void concurrentMissesShareOneFetch() {
+    replyPermit = new CompletableFuture<>();
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    var first = searchName(dispatcher, "Kant", Deadline.afterMillis(9_000));
+    var second = searchName(dispatcher, "Kant", Deadline.afterMillis(9_000));
+    waitForSharedFetch(dispatcher);
+
+    replyPermit.complete(true);
+
+    assertThat(List.of(first.join(), second.join())).containsOnly(createResult(snapshot, "Kant"));
+    assertThat(taskCount).hasValue(1);
+  }
+
+  @Test
+  void queryOutlastsTheCancellationOfTheFetchThatItShares() {
+    replyPermit = new CompletableFuture<>();
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    Deadline cancelled = Deadline.afterMillis(9_000);
+    var first = searchName(dispatcher, "Kant", cancelled);
+    var second = searchName(dispatcher, "Kant", Deadline.afterMillis(30_000));
+    waitForSharedFetch(dispatcher);
+
+    cancelled.cancel();
+    assertThat(first.join().failure()).isEqualTo(UnreachedReason.TIMEOUT);
+    replyPermit.complete(true);
+
+    assertThat(second.join()).isEqualTo(createResult(snapshot, "Kant"));
+  }
+
+  @Test
+  void memberWithTooManyRecordsGetsItsSubqueryAndNoSecondFetch() throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)"
+            + " INSERT INTO person SELECT 'Bach ' || i FROM n");
+    Dispatcher dispatcher = pinSnapshot(1, exportSnapshot());
+    Selection selection =
+        new Selection(
+            List.of(
+                new Selection.Filter(0, Domain.ofPattern(new LikePattern("Bach%", false, false)))),
+            null,
+            10_000);
+
+    for (int count = 1; count <= 2; count++) {
+      assertThat(
+              dispatchSelection(dispatcher, selection, Deadline.afterMillis(30_000)).join().rows())
+          .hasSize(5_000);
+      assertThat(names.getAssemblyCount()).isEqualTo(count);
+      assertThat(taskCount).hasValue(1 + count);
+    }
+  }
+
+  @Test
+  void memberThatRefusesAFetchGetsItsSubquery() {
+    network.addSnapshot(
+        OWNER_INDEX,
+        OWNER,
+        snapshot.getId(),
+        (tasks, listener) -> {
+          if (taskCount.getAndIncrement() == 0) {
+            listener.accept(Completion.failTasks(tasks, UnreachedReason.DATABASE_ERROR));
+          } else {
+            snapshot.submitBatch(tasks, listener);
+          }
+        });
+
+    assertThat(findName(pinSnapshot(1, snapshot), "Kant"))
+        .isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(names.getAssemblyCount()).isOne();
+  }
+
+  @Test
+  void cachedRecordsDoNotServeAPlanForAnotherLayout(@TempDir Path otherDirectory) throws Exception {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    findName(dispatcher, "Kant");
+    Catalog other =
+        SqliteFixture.createCatalog(
+            otherDirectory, "CREATE TABLE person (name TEXT, born INTEGER)", "tables: all");
+    names = new PlannedNames(OWNER, other.getLayout());
+
+    assertThat(findName(dispatcher, "Kant").failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+  }
+
+  private Snapshot exportSnapshot() throws Exception {
+    Snapshot exported = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+    network.addSnapshot(
+        OWNER_INDEX,
+        OWNER,
+        exported.getId(),
+        (tasks, listener) -> {
+          taskCount.addAndGet(tasks.size());
+          var _ = replyPermit.thenRunAsync(() -> exported.submitBatch(tasks, listener));
+        });
+    return exported;
+  }
+
+  private Dispatcher pinSnapshot(long dataVersion, Snapshot pinned) {
+    Manifest manifest = Manifest.createDraft(OWNER, 1, pinned.getId(), 0, 0, MirrorSet.NONE);
+    return network
+        .getDispatcher()
+        .pinManifests(
+            new Manifests(dataVersion, Map.of(OWNER, manifest.assignVersion(dataVersion, false))));
+  }
+
+  private static void waitForSharedFetch(Dispatcher dispatcher) {
+    waitUntil(
+        "a query waits for the fetch of the other",
+        () -> ((ScreeningDispatcher) dispatcher).counters().sharedFetches.sum() == 1);
+  }
+
+  private SubqueryResult findName(Dispatcher dispatcher, String name) {
+    return searchName(dispatcher, name, Deadline.afterMillis(30_000)).join();
+  }
+
+  private CompletableFuture<SubqueryResult> searchName(
+      Dispatcher dispatcher, String name, Deadline deadline) {
+    return dispatchSelection(dispatcher, PersonDatabase.selectName(name), deadline);
+  }
+
+  private CompletableFuture<SubqueryResult> dispatchSelection(
+      Dispatcher dispatcher, Selection selection, Deadline deadline) {
+    return dispatcher
+        .dispatchSubqueries(TestNetwork.ASKER, names.listSubqueries(), selection, deadline)
+        .thenApply(List::getFirst);
+  }
+
+  private static SubqueryResult createResult(Snapshot source, String... rowNames) {
+    List<Row> rows = Arrays.stream(rowNames).map(name -> new Row(new Object[] {name})).toList();
+    return new SubqueryResult(rows, false, null, source.getId());
+  }
+}
