@@ -75,7 +75,7 @@ measured, and it does not help a subquery that starts in time and then scans for
 ## On reserved cores
 
 `bench/weak-members.js` on 12 threads that nothing else was assigned to. The other 20 were busy. Seed 3 was used for tuning, and seed 7 for
-[the table](../docs/dispatch.md#weak-members). These are single runs, not alternating ones.
+[the table](#runs-at-597893b4). These are single runs, not alternating ones.
 
 **The network failed without a fault.** The mix had gained word searches, and a server sent its whole table for each `MATCH`.
 The breaker of the healthy 200 MB member was open, and 96% of the answers were partial.
@@ -119,3 +119,40 @@ time was on the thread for quick subqueries, and a third to a half of that in th
 
 **Roofline, estimated.** 3,000 checks a second cost about 0.9 ms each at a peer and its server, or 2.7 cores; MariaDB's token alone takes 0.4 ms. At 400 queries a second, a tenth of the
 members asked at 2 ms each are 8 more cores, before any coordinator. That target needs more than 12 threads. The next step would be batched lookups in `TreeJoin`, in place of the speculative passes.
+
+## Runs at 597893b4
+
+`bench/weak-members.js` starts 24 peers of the simple [profile](../docs/benchmark.md#the-network), with two coordinators and two relays. The *weak member* has 200 MB
+on PostgreSQL, another has 10 MB on MariaDB, and the rest use SQLite. Each commits once a minute on average. The script sends the benchmark's mix with a timeout of 2 s,
+checks every answer, and causes one fault at a time. It needs Node.js, `sqlite3`, `ss`, PostgreSQL and MariaDB.
+
+```sh
+bench/weak-members.js --seed 7 --warm-up 50 --duration 15                # all faults
+bench/weak-members.js --seed 7 --duration 15 none flapping               # some, after 80 s of warm-up
+bench/weak-members.js --seed 7 --peers 100 --servers 100 --size 1MB --weak-size 1MB --rates 25,50,75,100 --warm-up 30 --duration 30 none
+```
+
+The figures are for 400 queries a second, during 15 s from 5 s after the fault began, on 12 threads of a shared 32-thread virtual machine. No query was refused and
+no answer was wrong. A *failure* is a partial answer that names a member without a fault, and counts as 2,000 ms. A second figure is from a run with 80 s of warm-up and compression.
+
+| Fault | p50, ms | p99, ms | Failures |
+| --- | --- | --- | --- |
+| None | 695; 45 | 2,000; 118 | 26%; 0 |
+| The weak member's table of names is locked | 53 | 199 | 0 |
+| Its names have no index | 178 | 286 | 0 |
+| Their index has the en-US collation | 171 | 255 | 0 |
+| Its server is at least 1.8 ms further away | 50 | 156 | 0 |
+| It has 10 Mbit/s, and commits and reconnects every 8 s | 105 | 1,139 | 0 |
+| Three members are paused for 2 s in every 4 | 56; 53 | 965; 257 | 1 query; 0 |
+| A query for 50,000 rows runs | 50 | 210 | 0 |
+| All that one relay sends to six members is lost | 43 | 82 | 0 |
+| A member replies 300 ms late | 320 | 345 | 0 |
+| A relay replies 300 ms late | 326 | 391 | 0 |
+| A coordinator replies 300 ms late | 331; 325 | 2,000; 357 | 12%; 0 |
+
+- A late relay or coordinator is also a member, whose own rows every query waits for.
+- After a commit, a large member on a server reads its searched columns again. At this rate its circuit breaker can open meanwhile. Such a member should publish [snapshots](../docs/snapshots.md).
+- With 400 searches a second for absent names and no commit, PostgreSQL gets 33 statements a second, and MariaDB 31.
+- A coordinator sends 7.6 kB for the mean answer, or 2.5 kB with the compression that applies between hosts.
+
+With 100 members, each on its own PostgreSQL or MariaDB server, those 12 threads hold 50 queries a second, with a p50 of 104 ms and a p99 of 513 ms. At 75 they are saturated, and 13% fail.
