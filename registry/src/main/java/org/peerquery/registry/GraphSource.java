@@ -59,6 +59,9 @@ public interface GraphSource {
    */
   void addGraphListener(Consumer<MappingGraph> listener);
 
+  /** Like {@link #addGraphListener}, for each newer view. */
+  default void addViewListener(Consumer<NetworkView> listener) {}
+
   /** Returns the graph of a {@link #confirmVersion confirmed version}. */
   default CompletableFuture<MappingGraph> getCurrentGraph(Deadline deadline) {
     return getCurrentView(deadline).thenApply(NetworkView::graph);

@@ -85,8 +85,6 @@ final class Coordinator implements AutoCloseable {
         .getCurrentView(deadline)
         .thenAcceptAsync(
             view -> {
-              // This starts to fetch the snapshots' summaries before the first query.
-              var _ = dispatcher.pinManifests(view.manifests());
               getPipeline().prepareGraph(view.graph());
             },
             workers);
@@ -263,9 +261,17 @@ final class Coordinator implements AutoCloseable {
       if (current == null) {
         current = new QueryPipeline(dispatcher, counters, fullNames);
         graphs.addGraphListener(current::prepareGraph);
+        graphs.addViewListener(this::prepareSnapshots);
+        prepareSnapshots(graphs.getLatestView());
         pipeline = current;
       }
       return current;
+    }
+  }
+
+  private void prepareSnapshots(@Nullable NetworkView view) {
+    if (view != null) {
+      dispatcher.prepareSnapshots(view.manifests());
     }
   }
 

@@ -49,6 +49,12 @@ public interface Dispatcher {
   default void prepareQuery() {}
 
   /**
+   * Starts, without blocking, to connect to the owners in {@code manifests} and to fetch their
+   * summaries. Drops the cached records of replaced snapshots.
+   */
+  default void prepareSnapshots(Manifests manifests) {}
+
+  /**
    * Evaluates each subquery on its peer, on a snapshot that holds every commit before {@link
    * Deadline#getStartNanos the start} of {@code deadline}.
    *

@@ -12,8 +12,8 @@ import org.peerquery.transport.Role;
 
 /**
  * Keeps the groups current. Ahead of need, it connects a relay to its peers and a coordinator to
- * all members, and has a coordinator fetch summaries. A peer with neither role computes no groups
- * until it dispatches. Thread-safe.
+ * the relays and the owners of snapshots, and has a coordinator fetch summaries. A peer with
+ * neither role computes no groups until it dispatches. Thread-safe.
  */
 final class GroupDirectory {
   /** Lets a burst of joins settle before connections are made. */
@@ -33,6 +33,7 @@ final class GroupDirectory {
 
   void startWatching(SummaryStore summaries) {
     addressBook.addChangeListener(() -> scheduleUpdate(summaries));
+    summaries.setManifestListener(() -> scheduleUpdate(summaries));
     scheduleUpdate(summaries);
   }
 
@@ -68,7 +69,12 @@ final class GroupDirectory {
     }
     boolean isCoordinator = localMember != null && localMember.hasRole(Role.COORDINATOR);
     if (isCoordinator) {
-      addressBook.listMembers().forEach(member -> peers.add(member.name()));
+      peers.addAll(getGroups().getRelays());
+      for (Member member : addressBook.listMembers()) {
+        if (summaries.getManifests().findSnapshotManifest(member.name()) != null) {
+          peers.add(member.name());
+        }
+      }
     }
     transport.keepConnected(peers);
     summaries.updateMembers(addressBook, isCoordinator);

@@ -25,7 +25,7 @@ import org.peerquery.transport.Member;
  * mapping, so they serve every query for the same values. Thread-safe.
  */
 final class RecordCache {
-  /** Bounds how long an idle coordinator holds rows whose withdrawal it has not seen. */
+  /** Bounds how long an idle coordinator holds rows that a live member has deleted. */
   private static final Duration ENTRY_LIFETIME = Duration.ofMinutes(10);
 
   private static final int ENTRY_OVERHEAD_BYTES = 400;

@@ -56,9 +56,14 @@ record ScreeningDispatcher(
   }
 
   @Override
+  public void prepareSnapshots(Manifests offered) {
+    summaries.offerManifests(offered);
+    records.offerManifests(offered);
+  }
+
+  @Override
   public Dispatcher pinManifests(Manifests pinned) {
-    summaries.offerManifests(pinned);
-    records.offerManifests(pinned);
+    prepareSnapshots(pinned);
     return new ScreeningDispatcher(
         eventLoop,
         router,

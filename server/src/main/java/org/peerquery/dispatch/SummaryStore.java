@@ -90,6 +90,7 @@ final class SummaryStore {
   private final ArrayDeque<Entry> queuedFetches = new ArrayDeque<>();
   private int activeFetchCount;
   private boolean prefetches;
+  private volatile Runnable manifestListener = () -> {};
 
   /** Only the event loop writes it. */
   private volatile Manifests manifests = Manifests.EMPTY;
@@ -102,6 +103,15 @@ final class SummaryStore {
     this.router = router;
     this.budget = budget;
     this.speculativeBytes = budget.getFreeBytes() / SPECULATIVE_SHARE_DIVISOR;
+  }
+
+  Manifests getManifests() {
+    return manifests;
+  }
+
+  /** {@code listener} runs on the event loop after each change of {@link #getManifests}. */
+  void setManifestListener(Runnable listener) {
+    manifestListener = listener;
   }
 
   /** Returns a summary that is not known to be outdated. Thread-safe. */
@@ -159,6 +169,7 @@ final class SummaryStore {
       return;
     }
     manifests = offered;
+    manifestListener.run();
     for (Manifest manifest : offered.byMember().values()) {
       Manifest replaced = previous.byMember().get(manifest.member());
       if ((replaced == null || replaced.revision() != manifest.revision())

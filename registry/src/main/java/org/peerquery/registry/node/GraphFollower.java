@@ -45,6 +45,7 @@ final class GraphFollower implements AutoCloseable {
   private final Fetcher fetcher =
       new Fetcher(() -> countChanges(getVersions()), voter -> fetchFirstPage(voter, getState()));
   private final List<Consumer<MappingGraph>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<NetworkView>> viewListeners = new CopyOnWriteArrayList<>();
   private final AtomicReference<RegistryState> state = new AtomicReference<>(RegistryState.EMPTY);
   private final AtomicBoolean following = new AtomicBoolean();
   private final Set<GraphRequest> requests = ConcurrentHashMap.newKeySet();
@@ -94,6 +95,10 @@ final class GraphFollower implements AutoCloseable {
 
   void addListener(Consumer<MappingGraph> listener) {
     listeners.add(listener);
+  }
+
+  void addViewListener(Consumer<NetworkView> listener) {
+    viewListeners.add(listener);
   }
 
   @Nullable MappingGraph findCompiledGraph(long version) {
@@ -293,6 +298,9 @@ final class GraphFollower implements AutoCloseable {
                       ? current.listDepartureVersions()
                       : latest.departureVersions());
       latestView = latest;
+      for (Consumer<NetworkView> listener : viewListeners) {
+        listener.accept(latest);
+      }
     }
     completeRequests(current, latest);
     if (hasNewGraph) {

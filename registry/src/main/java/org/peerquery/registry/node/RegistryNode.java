@@ -255,6 +255,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public void addViewListener(Consumer<NetworkView> listener) {
+    graphFollower.addViewListener(listener);
+  }
+
+  @Override
   public CompletableFuture<NetworkListing> listNetwork(OptionalLong version, Deadline deadline) {
     return Tasks.submitTask(requestPool, () -> reads.listNetwork(version, deadline));
   }
