@@ -1,10 +1,21 @@
 package org.peerquery.logic;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
 
-/** A subquery, the peer that evaluates it, and the path that led to each of its goals. */
-public record PeerSubquery(String peer, Body body, List<MappingPath> paths) {
+/**
+ * A subquery and the peer that evaluates it.
+ *
+ * @param paths the path that led to each goal; the first read can take as long as finding the goals
+ * @param witnessPath see {@link #getWitnessPath}
+ */
+public record PeerSubquery(
+    String peer, Body body, List<MappingPath> paths, MappingPath witnessPath) {
+  public PeerSubquery(String peer, Body body, List<MappingPath> paths) {
+    this(peer, body, paths, paths.isEmpty() ? MappingPath.Empty.INSTANCE : paths.getFirst());
+  }
+
   /** The goals of a subquery, which need not be assembled yet. Thread-safe. */
   public interface Body {
     EncodedSubquery getEncoding();
@@ -20,7 +31,20 @@ public record PeerSubquery(String peer, Body body, List<MappingPath> paths) {
 
   /** Returns one shortest path that leads to a goal. It is cheaper than {@link #paths}. */
   public MappingPath getWitnessPath() {
-    return paths.getFirst();
+    return witnessPath;
+  }
+
+  /** Reads no path, since the body decides the rows. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PeerSubquery subquery
+        && peer.equals(subquery.peer)
+        && body.equals(subquery.body);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * peer.hashCode() + body.hashCode();
   }
 
   /** The first call can assemble and encode the goals, which takes far longer than screening. */

@@ -37,7 +37,7 @@ final class CodeGoals {
       }
       Layout layout = graph.getPeer(peerIndex).getPublishedLayout();
       for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
-        for (Rewriting rewriting : search.getRewritings(node, context)) {
+        for (Rewriting rewriting : search.getRewritings(node)) {
           FactoredGoal factored = rewriting.toFactoredGoal();
           Goal goal =
               Arrays.stream(factored.getFactors())

@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import java.util.List;
+import java.util.Set;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
@@ -16,6 +17,8 @@ import org.peerquery.model.UnreachedReason;
  * @param unplanned peers whose rows may be missing even if all subqueries succeed; a peer can also
  *     have a subquery
  * @param codeGoals further rows of the root goal, which follow from the layouts without a subquery
+ * @param lateLimitedPeers a view of the peers whose subquery met a limit when it was first used,
+ *     and may lack rows; read it after the subqueries have run
  */
 public record GoalPlan(
     List<PeerSubquery> subqueries,
@@ -23,7 +26,8 @@ public record GoalPlan(
     List<UnplannedPeer> unplanned,
     List<String> warnings,
     Statistics statistics,
-    List<CodeGoal> codeGoals) {
+    List<CodeGoal> codeGoals,
+    Set<String> lateLimitedPeers) {
   public GoalPlan(
       List<PeerSubquery> subqueries,
       List<Derivation> derivations,
@@ -31,6 +35,16 @@ public record GoalPlan(
       List<String> warnings,
       Statistics statistics) {
     this(subqueries, derivations, unplanned, warnings, statistics, List.of());
+  }
+
+  public GoalPlan(
+      List<PeerSubquery> subqueries,
+      List<Derivation> derivations,
+      List<UnplannedPeer> unplanned,
+      List<String> warnings,
+      Statistics statistics,
+      List<CodeGoal> codeGoals) {
+    this(subqueries, derivations, unplanned, warnings, statistics, codeGoals, Set.of());
   }
 
   /** A rewriting of the root goal that requires only code tables of {@code peer}. */

@@ -23,7 +23,7 @@ final class PlanCache {
    */
   static final int BYTES_PER_GOAL = 450;
 
-  /** An outdated plan retains the edges of its version. */
+  /** An outdated plan retains the graph of its version. */
   private static final int MAX_VERSION_LAG = 128;
 
   private static final Duration IDLE_LIFETIME = Duration.ofMinutes(30);
@@ -71,15 +71,9 @@ final class PlanCache {
 
   private static int estimateBytes(RootGoal root, Entry entry) {
     VersionedPlan plan = entry.plan;
-    long goalCount = plan == null ? 1 : 1L + countGoals(plan.result().plan());
-    return (int)
-        Math.min(
-            Integer.MAX_VALUE,
-            BYTES_PER_GOAL * goalCount + TermSizes.estimateConstants(root.goal()));
-  }
-
-  private static int countGoals(GoalPlan plan) {
-    return plan.subqueries().stream().mapToInt(subquery -> subquery.paths().size()).sum();
+    KeptSearch search = plan == null ? null : plan.result().search();
+    long planBytes = search == null ? BYTES_PER_GOAL : search.estimateBytes();
+    return (int) Math.min(Integer.MAX_VALUE, planBytes + TermSizes.estimateConstants(root.goal()));
   }
 
   /**
@@ -158,14 +152,20 @@ final class PlanCache {
       return cached;
     }
     VersionedPlan previous = entry.plan;
-    GoalPlanner.RepairBase base = previous == null ? null : previous.result().repairBase();
-    GoalPlanner.Result result = search.planGoal(base, deadline, searches);
+    KeptSearch earlier = previous == null ? null : previous.result().search();
+    GoalPlanner.Result result =
+        search.planGoal(
+            earlier == null ? null : new GoalPlanner.RepairBase(earlier), deadline, searches);
     if (!result.timedOut() && graph.getMemoIdentity().equals(memoIdentity)) {
       entry.offerPlan(
           new VersionedPlan(
               graph.getGraph().version(), graph.getEdges(), graph.getMemoIdentity(), result));
       // Updates the weight, unless the plan was discarded meanwhile.
-      entries.asMap().replace(root, entry, entry);
+      Runnable weightUpdate = () -> entries.asMap().replace(root, entry, entry);
+      weightUpdate.run();
+      if (result.search() != null) {
+        result.search().setGrowthListener(weightUpdate);
+      }
     }
     return result;
   }
@@ -173,6 +173,11 @@ final class PlanCache {
   @SuppressWarnings("ReferenceEquality") // The list identifies its graph without retaining it.
   private static GoalPlanner.@Nullable Result findCurrentPlan(Entry entry, CompiledGraph graph) {
     VersionedPlan plan = entry.plan;
-    return plan != null && plan.edges() == graph.getEdges() ? plan.result() : null;
+    // The next plan builds all subqueries at once, so that it lists the peer at the limit.
+    return plan != null
+            && plan.edges() == graph.getEdges()
+            && plan.result().plan().lateLimitedPeers().isEmpty()
+        ? plan.result()
+        : null;
   }
 }

@@ -24,7 +24,7 @@ import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.AnchorRule;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
-import org.peerquery.rewrite.search.Rewriting;
+import org.peerquery.rewrite.search.SearchTrace;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -32,38 +32,56 @@ import org.peerquery.rewrite.unfold.Workspace;
 /**
  * A mapping through which a search passed no goal on to the peers behind its source.
  *
- * @param goal the most general goal at the mapping's target
- * @param reader the step that led to {@code goal}, or null at the asking peer
- * @param reachesStoredRows whether its {@code ONLY} rules passed a goal to the source
+ * @param entry the most general goal at the mapping's target, in the trace of {@code search}
  */
-record Stop(
-    CompiledGraph.Edge edge, FactoredGoal goal, @Nullable Step reader, boolean reachesStoredRows) {
-  /** The unfolding of {@code goal} through {@code mapping}. */
-  record Step(String mapping, FactoredGoal goal) {}
-
+record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
   private static final int ANY_COLUMN = -1;
 
-  /** Keeps no reference to {@code rewriting}, so that a cached plan does not retain its search. */
-  static Stop ofRewriting(CompiledGraph.Edge edge, Rewriting rewriting, boolean reachesStoredRows) {
-    Rewriting parent = rewriting.getParent();
-    CompiledGraph.Edge lastEdge = rewriting.getEdge();
-    return new Stop(
-        edge,
-        rewriting.toFactoredGoal(),
-        parent == null || lastEdge == null
-            ? null
-            : new Step(lastEdge.mapping(), parent.toFactoredGoal()),
-        reachesStoredRows);
+  static List<Stop> listStops(KeptSearch search) {
+    SearchTrace trace = search.getTrace();
+    CompiledGraph graph = trace.getGraph();
+    List<Stop> stops = new ArrayList<>();
+    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
+      for (CompiledGraph.Edge edge :
+          isRelayedThrough(trace, peerIndex)
+              ? List.<CompiledGraph.Edge>of()
+              : graph.getOutgoingEdges(peerIndex)) {
+        int entry = trace.findMostGeneralEntry(edge.target());
+        if (edge.transition() != null && entry != SearchTrace.NONE) {
+          // The edge with the ONLY rules comes last, and replaces the others of its mapping.
+          if (!stops.isEmpty() && stops.getLast().edge().mapping().equals(edge.mapping())) {
+            stops.removeLast();
+          }
+          stops.add(new Stop(edge, search, entry));
+        }
+      }
+    }
+    return stops;
+  }
+
+  private static boolean isRelayedThrough(SearchTrace trace, int peerIndex) {
+    for (CompiledGraph.Node node : trace.getGraph().getNodes(peerIndex)) {
+      if (trace.hasEntries(node)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the mapping's {@code ONLY} rules pass a goal to the source. */
+  private boolean reachesStoredRows() {
+    return edge.kind() == CompiledGraph.Kind.STORED_ONLY && search.passesGoal(edge);
   }
 
   /** Returns the cause as an exclusion without peers if it is a filter, or else null. */
   @Nullable Exclusion findFilter(Workspace workspace) {
-    if (reachesStoredRows) {
+    if (reachesStoredRows()) {
       return createExclusion(
           Exclusion.Reason.FILTERED,
           "reads ONLY its source's stored rows in the rules that the query needs");
     }
     Transition transition = Objects.requireNonNull(edge.transition());
+    FactoredGoal goal = search.restoreGoal(entry, edge.target());
     List<Factor> factors = List.of(goal.getFactors());
     for (AnchorRule rule : transition.getAnchorRules(goal.getAnchorTable())) {
       if (factors.stream().allMatch(factor -> rule.matchesWithoutFilters(factor, workspace))
@@ -81,7 +99,7 @@ record Stop(
   /** Returns the cause of a stop that is no filter, as an exclusion without peers. */
   Exclusion explainUnmapped(MappingGraph graph) {
     Transition transition = Objects.requireNonNull(edge.transition());
-    for (Factor factor : goal.getFactors()) {
+    for (Factor factor : search.restoreGoal(entry, edge.target()).getFactors()) {
       String missing = describeUnfilledPart(factor.getGoal().required(), transition, graph);
       if (missing != null) {
         return createExclusion(Exclusion.Reason.UNMAPPED, missing);
@@ -130,13 +148,15 @@ record Stop(
     return null;
   }
 
-  /** Names the rules of {@code reader} that the goal came through and that read the column. */
+  /** Names the rules that the goal came through and that read the column. */
   private String describeReader(Atom atom, int columnIndex, MappingGraph graph) {
-    if (reader == null) {
+    int parent = search.getTrace().getParent(entry);
+    if (parent == SearchTrace.NONE) {
       return "";
     }
+    CompiledGraph.Edge reader = search.getTrace().getEdge(entry);
     Set<Integer> neededTables =
-        Stream.of(reader.goal().getFactors())
+        Stream.of(search.restoreGoal(parent, reader.target()).getFactors())
             .flatMap(factor -> factor.getGoal().required().atoms().stream())
             .map(Atom::getTableIndex)
             .collect(Collectors.toSet());

@@ -1,11 +1,8 @@
 package org.peerquery.rewrite.feature;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.Selection;
-import org.peerquery.rewrite.factor.Factor;
 
 /**
  * Tests whether goals over stored rows can show a value of a filter, from the stored columns that
@@ -18,10 +15,6 @@ public final class GoalScreen {
   private static final long KNOWN = 1L << MAX_FILTER_COUNT;
 
   private final OutputSources.SourceTest test;
-
-  // The goals of a peer mostly read the same column through the same conversion.
-  private @Nullable Domain excludedDomain;
-  private long excludedSource;
 
   public GoalScreen(OutputSources.SourceTest test) {
     this.test = test;
@@ -53,33 +46,12 @@ public final class GoalScreen {
     for (int index = 0; index < Math.min(filters.size(), MAX_FILTER_COUNT); index++) {
       Selection.Filter filter = filters.get(index);
       Projection.Cell cell = goals.getProjection(feature).findCell(filter.column());
-      if (cell != null && !excludesCell(goals.getFactor(feature), cell, filter.domain())) {
+      if (cell != null
+          && !CellSource.createSource(goals.getFactor(feature), cell)
+              .excludesDomain(filter.domain(), test)) {
         passedFilters |= 1L << index;
       }
     }
     return passedFilters;
-  }
-
-  private boolean excludesCell(Factor factor, Projection.Cell cell, Domain domain) {
-    return domain.isEmpty()
-        || cell.conversion()
-            .findPreimages(domain, test)
-            .isExcludedBy((index, preimage) -> excludesSlot(factor, cell.slots()[index], preimage));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Equal preimages are mostly one instance.
-  private boolean excludesSlot(Factor factor, int slot, Domain domain) {
-    long source = factor.getSlotSource(slot);
-    if (source == Factor.NO_SOURCE) {
-      return false;
-    }
-    if (domain != excludedDomain || source != excludedSource) {
-      if (!test.excludesDomain((int) (source >> Integer.SIZE), (int) source, domain)) {
-        return false;
-      }
-      excludedDomain = domain;
-      excludedSource = source;
-    }
-    return true;
   }
 }

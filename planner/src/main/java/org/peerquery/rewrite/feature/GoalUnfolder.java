@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.PackedFactors;
+import org.peerquery.rewrite.factor.PackedTransfer;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /** Unfolds a goal by combining the results of its features. Used by one thread. */
@@ -13,31 +14,35 @@ public final class GoalUnfolder {
   /** The most goals that one unfolding may yield through one rule. */
   private static final int MAX_RESULT_COUNT = 4096;
 
-  // The BRANCHES field of a StepTable. Branches that share a bit are joined, which is always right.
-  private static final int BRANCH_BIT_COUNT = 30;
+  // The branches in a StepTable. Branches that share a bit are joined, which is always right.
+  private static final int BRANCH_BIT_COUNT = 29;
   private static final int BRANCH_MASK = (1 << BRANCH_BIT_COUNT) - 1;
   private static final int KNOWN = 1 << BRANCH_BIT_COUNT;
   private static final int DEPENDENCE_TESTED = KNOWN << 1;
+  private static final int REDUNDANT = KNOWN << 2;
 
-  private final Workspace workspace;
   private final FeatureUnfolder features;
 
   /** By feature of the goal. */
-  private int[] branches = {};
+  private long[] entries = {};
 
-  // By member, which is a feature of the goal, or a join of those that share a branch of the rule.
+  // By member whose results are a list. A member is a feature of the goal, or a join of those that
+  // share a branch of the rule.
   private int[] firstChoices = {};
   private int[] choices = {};
   private int memberCount;
 
+  // The goal in work, and a bit for each of its features, modulo 64.
   private int[] result = new int[16];
+  private int resultLength;
+  private long resultBits;
+
   private boolean isComplete;
 
   /** Whether the results of all members are complete. */
   private boolean isExact;
 
   public GoalUnfolder(Workspace workspace, ProjectionTable projections) {
-    this.workspace = workspace;
     features = new FeatureUnfolder(workspace, projections);
   }
 
@@ -47,122 +52,173 @@ public final class GoalUnfolder {
     return goal.length == 0 ? null : goal;
   }
 
-  /** Adds the rewritten goals to {@code results}. Returns false if a limit left some out. */
-  public boolean unfoldGoal(int[] goal, StepTable anySteps, List<int[]> results) {
+  /**
+   * Adds to {@code results} the goals over {@code source} that one transition of {@code anySteps}
+   * makes of {@code goal}. Returns false if a limit left some out.
+   */
+  public boolean unfoldGoal(
+      int[] goal,
+      StepTable anySteps,
+      int transitionIndex,
+      FeatureTable source,
+      List<int[]> results) {
     isComplete = true;
-    if (goal.length > branches.length) {
-      branches = new int[2 * goal.length];
+    if (goal.length > entries.length) {
+      entries = new long[2 * goal.length];
       firstChoices = new int[2 * goal.length];
       choices = new int[2 * goal.length];
     }
-    synchronized (anySteps.getSource()) {
-      StepTable steps = anySteps.selectRules(goal);
-      for (int ruleNumber = 0; ruleNumber < steps.getRuleCount(); ruleNumber++) {
-        if (unfoldMembers(goal, steps, ruleNumber)) {
-          int resultCount = 0;
-          do {
-            addResult(steps, results);
-            isComplete &= ++resultCount < MAX_RESULT_COUNT && isExact;
-          } while (resultCount < MAX_RESULT_COUNT && advanceChoices(steps.getResults()));
-        }
+    StepTable steps = anySteps.selectRules(goal);
+    features.selectTransition(steps, transitionIndex, source);
+    int endRule = steps.getFirstRule(transitionIndex + 1);
+    for (int rule = steps.getFirstRule(transitionIndex); rule < endRule; rule++) {
+      if (unfoldMembers(goal, steps, rule)) {
+        int inlineLength = resultLength;
+        int resultCount = 0;
+        do {
+          resultLength = inlineLength;
+          addResult(steps.getLists(), source, results);
+          isComplete &= ++resultCount < MAX_RESULT_COUNT && isExact;
+        } while (resultCount < MAX_RESULT_COUNT && advanceChoices(steps.getLists()));
       }
     }
     return isComplete;
   }
 
-  /** Returns whether each member has a result, and chooses the first of each. */
-  private boolean unfoldMembers(int[] goal, StepTable steps, int ruleNumber) {
-    memberCount = 0;
-    isExact = true;
-    int sharedBranches = findSharedBranches(goal, steps, ruleNumber, 0);
-    if (sharedBranches != 0) {
-      sharedBranches = findSharedBranches(goal, steps, ruleNumber, sharedBranches);
-    }
+  /**
+   * Returns whether each member has a result. Then {@code result} has the inline ones, and the
+   * first of each list is chosen.
+   */
+  private boolean unfoldMembers(int[] goal, StepTable steps, int rule) {
+    int seenBranches = 0;
+    int sharedBranches = 0;
+    boolean hasNewFeature = false;
+    int redundancy = steps.skipsRedundantRules() ? REDUNDANT : 0;
     for (int index = 0; index < goal.length; index++) {
-      if ((branches[index] & sharedBranches) == 0
-          && !addMember(unfoldFeature(goal[index], steps, ruleNumber), steps)) {
+      long entry = steps.getEntry(goal[index], rule);
+      if (entry == 0) {
+        entry = loadBranches(goal[index], steps, rule);
+      }
+      if (getResults(entry) == StepTable.NO_RESULT) {
         return false;
       }
+      entries[index] = entry;
+      redundancy &= (int) entry;
+      hasNewFeature |= getResults(entry) == 0;
+      sharedBranches |= seenBranches & getBranches(entry);
+      seenBranches |= getBranches(entry);
     }
-    while (sharedBranches != 0) {
-      int joinedBranches = Integer.lowestOneBit(sharedBranches);
-      for (int previous = 0; previous != joinedBranches; ) {
-        previous = joinedBranches;
-        for (int index = 0; index < goal.length; index++) {
-          joinedBranches |= (branches[index] & joinedBranches) != 0 ? branches[index] : 0;
+    if (redundancy != 0) {
+      return false;
+    }
+    if (sharedBranches != 0) {
+      sharedBranches = removeIndependentBranches(goal, steps, rule, sharedBranches);
+    }
+    if (hasNewFeature && !findUnfoldings(goal, steps, rule, sharedBranches)) {
+      return false;
+    }
+    memberCount = 0;
+    resultLength = 0;
+    resultBits = 0;
+    isExact = true;
+    for (int index = 0; index < goal.length; index++) {
+      long entry = entries[index];
+      if ((getBranches(entry) & sharedBranches) == 0) {
+        int results = getResults(entry);
+        if (results == 0) {
+          results = features.unfoldFeature(goal[index], rule);
+          steps.setEntry(goal[index], rule, (int) entry, results);
+        }
+        if (!addMember(results, steps)) {
+          return false;
         }
       }
-      if (!addMember(unfoldJoin(goal, joinedBranches, steps, ruleNumber), steps)) {
+    }
+    return sharedBranches == 0 || addJoins(goal, steps, rule, sharedBranches);
+  }
+
+  /** Returns false if a feature has no unfolding, before the results of any other are numbered. */
+  private boolean findUnfoldings(int[] goal, StepTable steps, int rule, int sharedBranches) {
+    for (int index = 0; index < goal.length; index++) {
+      long entry = entries[index];
+      if (getResults(entry) == 0
+          && (getBranches(entry) & sharedBranches) == 0
+          && features.hasNoUnfolding(goal[index], rule)) {
+        steps.setEntry(goal[index], rule, (int) entry, StepTable.NO_RESULT);
         return false;
       }
-      sharedBranches &= ~joinedBranches;
     }
     return true;
   }
 
-  /** Returns whether the results at {@code start} have an alternative. */
-  private boolean addMember(int start, StepTable steps) {
-    int[] unfoldings = steps.getResults();
-    if (unfoldings[start + 1] == 0) {
-      isComplete &= unfoldings[start] != 0;
-      return false;
+  private static int getBranches(long entry) {
+    return (int) entry & BRANCH_MASK;
+  }
+
+  private static int getResults(long entry) {
+    return (int) (entry >> Integer.SIZE);
+  }
+
+  private long loadBranches(int feature, StepTable steps, int rule) {
+    long packed = features.findPackedTransfer(feature, rule);
+    long branches = PackedTransfer.getBranches(packed, steps.getTarget().getFactors());
+    if (!PackedTransfer.hasBranches(packed)) {
+      branches = features.findBranches(feature, rule);
+      packed = features.findPackedTransfer(feature, rule);
     }
-    isExact &= unfoldings[start] != 0;
-    firstChoices[memberCount] = start + 1;
-    choices[memberCount++] = start + 1;
-    return true;
+    return steps.setEntry(
+        feature,
+        rule,
+        KNOWN
+            | (PackedTransfer.isRedundant(packed) ? REDUNDANT : 0)
+            | (int) PackedFactors.foldBits(branches, BRANCH_BIT_COUNT),
+        PackedTransfer.isEmpty(packed) ? StepTable.NO_RESULT : 0);
   }
 
   /**
-   * Fills {@code branches}, and returns those that several features read. A feature that reads one
-   * of {@code testedBranches} counts as reading none if its results do not depend on them.
+   * A feature that reads one of {@code testedBranches} counts as reading none if its results do not
+   * depend on them. Returns the branches that several features then read.
    */
-  private int findSharedBranches(int[] goal, StepTable steps, int ruleNumber, int testedBranches) {
+  private int removeIndependentBranches(int[] goal, StepTable steps, int rule, int testedBranches) {
     int seenBranches = 0;
     int sharedBranches = 0;
     for (int index = 0; index < goal.length; index++) {
-      int field = steps.getField(goal[index], ruleNumber, StepTable.BRANCHES);
-      if (field == 0 || ((field & testedBranches) != 0 && (field & DEPENDENCE_TESTED) == 0)) {
-        field = loadBranches(goal[index], steps, ruleNumber, field);
+      long entry = entries[index];
+      if ((getBranches(entry) & testedBranches) != 0 && ((int) entry & DEPENDENCE_TESTED) == 0) {
+        int field =
+            features.isIndependent(goal[index], rule)
+                ? (int) entry & ~BRANCH_MASK
+                : (int) entry | DEPENDENCE_TESTED;
+        entries[index] = steps.setEntry(goal[index], rule, field, getResults(entry));
       }
-      branches[index] = field & BRANCH_MASK;
-      sharedBranches |= seenBranches & branches[index];
-      seenBranches |= branches[index];
+      sharedBranches |= seenBranches & getBranches(entries[index]);
+      seenBranches |= getBranches(entries[index]);
     }
     return sharedBranches;
   }
 
-  private int loadBranches(int feature, StepTable steps, int ruleNumber, int oldField) {
-    Factor factor = steps.getTarget().getFactor(feature);
-    int ruleIndex = steps.getRuleIndex(ruleNumber);
-    int field = KNOWN;
-    if (oldField == 0) {
-      long rest = steps.getTransition().findBranches(factor, ruleIndex);
-      for (; rest != 0; rest >>>= BRANCH_BIT_COUNT) {
-        field |= (int) rest & BRANCH_MASK;
+  private boolean addJoins(int[] goal, StepTable steps, int rule, int sharedBranches) {
+    for (int rest = sharedBranches; rest != 0; ) {
+      int joinedBranches = Integer.lowestOneBit(rest);
+      for (int previous = 0; previous != joinedBranches; ) {
+        previous = joinedBranches;
+        for (int index = 0; index < goal.length; index++) {
+          int branches = getBranches(entries[index]);
+          joinedBranches |= (branches & joinedBranches) != 0 ? branches : 0;
+        }
       }
-    } else if (!steps.getTransition().isIndependent(factor, ruleIndex, workspace)) {
-      field = oldField | DEPENDENCE_TESTED;
+      if (!addMember(unfoldJoin(goal, joinedBranches, steps, rule), steps)) {
+        return false;
+      }
+      rest &= ~joinedBranches;
     }
-    return steps.setField(feature, ruleNumber, StepTable.BRANCHES, field);
+    return true;
   }
 
-  private int unfoldFeature(int feature, StepTable steps, int ruleNumber) {
-    int start = steps.getField(feature, ruleNumber, StepTable.RESULTS);
-    if (start == 0) {
-      FeatureTable table = steps.getTarget();
-      start =
-          features.unfoldFeature(
-              table.getFactor(feature), table.getProjection(feature), steps, ruleNumber);
-      steps.setField(feature, ruleNumber, StepTable.RESULTS, start);
-    }
-    return start;
-  }
-
-  private int unfoldJoin(int[] goal, int joinedBranches, StepTable steps, int ruleNumber) {
-    long key = FeatureKeys.appendFeature(FeatureKeys.JOIN, ruleNumber);
+  private int unfoldJoin(int[] goal, int joinedBranches, StepTable steps, int rule) {
+    long key = FeatureKeys.appendFeature(FeatureKeys.JOIN, rule);
     for (int index = 0; index < goal.length; index++) {
-      if ((branches[index] & joinedBranches) != 0) {
+      if ((getBranches(entries[index]) & joinedBranches) != 0) {
         key = FeatureKeys.appendFeature(key, goal[index]);
       }
     }
@@ -172,18 +228,37 @@ public final class GoalUnfolder {
     }
     List<Integer> members = new ArrayList<>();
     for (int index = 0; index < goal.length; index++) {
-      if ((branches[index] & joinedBranches) != 0) {
+      if ((getBranches(entries[index]) & joinedBranches) != 0) {
         members.add(goal[index]);
       }
     }
-    int start = features.unfoldJoin(members, steps, ruleNumber);
-    return key == FeatureKeys.NO_KEY ? start : steps.getJoinResults().put(key, start);
+    int results = features.unfoldJoin(members, rule);
+    return key == FeatureKeys.NO_KEY ? results : steps.getJoinResults().put(key, results);
   }
 
-  private boolean advanceChoices(int[] unfoldings) {
+  /** Returns whether {@code results} have an alternative. */
+  private boolean addMember(int results, StepTable steps) {
+    if (results < 0) {
+      for (int rest = results & Integer.MAX_VALUE; rest != 0; rest >>= StepTable.INLINE_BITS) {
+        addFeature((rest & ((1 << StepTable.INLINE_BITS) - 1)) - 1);
+      }
+      return results != StepTable.NO_RESULT;
+    }
+    int[] lists = steps.getLists();
+    if (lists[results + 1] == 0) {
+      isComplete &= lists[results] != 0;
+      return false;
+    }
+    isExact &= lists[results] != 0;
+    firstChoices[memberCount] = results + 1;
+    choices[memberCount++] = results + 1;
+    return true;
+  }
+
+  private boolean advanceChoices(int[] lists) {
     for (int index = 0; index < memberCount; index++) {
-      choices[index] += unfoldings[choices[index]] + 1;
-      if (unfoldings[choices[index]] != 0) {
+      choices[index] += lists[choices[index]] + 1;
+      if (lists[choices[index]] != 0) {
         return true;
       }
       choices[index] = firstChoices[index];
@@ -192,36 +267,32 @@ public final class GoalUnfolder {
   }
 
   /** Adds nothing if the chosen results give no row with a known cell. */
-  private void addResult(StepTable steps, List<int[]> results) {
-    int[] unfoldings = steps.getResults();
-    int length = 0;
-    long seenFeatures = 0;
+  private void addResult(int[] lists, FeatureTable source, List<int[]> results) {
     for (int index = 0; index < memberCount; index++) {
       int choice = choices[index];
-      if (length + unfoldings[choice] > result.length) {
-        result = Arrays.copyOf(result, 2 * (length + unfoldings[choice]));
-      }
-      for (int position = choice + 1; position <= choice + unfoldings[choice]; position++) {
-        int feature = unfoldings[position];
-        // Each member brings the filters of the rule.
-        if ((seenFeatures >> feature & 1) == 0 || !hasFeature(length, feature)) {
-          result[length++] = feature;
-          seenFeatures |= 1L << feature;
-        }
+      for (int position = choice + 1; position <= choice + lists[choice]; position++) {
+        addFeature(lists[position]);
       }
     }
-    int[] goal = Arrays.copyOf(result, length);
-    if (steps.getSource().getKnownColumns(goal) != 0) {
+    int[] goal = Arrays.copyOf(result, resultLength);
+    if (source.getKnownColumns(goal) != 0) {
       results.add(goal);
     }
   }
 
-  private boolean hasFeature(int length, int feature) {
-    for (int index = 0; index < length; index++) {
-      if (result[index] == feature) {
-        return true;
+  /** Each member brings the filters of the rule, which the goal needs once. */
+  private void addFeature(int feature) {
+    if ((resultBits >> feature & 1) != 0) {
+      for (int index = 0; index < resultLength; index++) {
+        if (result[index] == feature) {
+          return;
+        }
       }
     }
-    return false;
+    if (resultLength == result.length) {
+      result = Arrays.copyOf(result, 2 * resultLength);
+    }
+    result[resultLength++] = feature;
+    resultBits |= 1L << feature;
   }
 }

@@ -1,49 +1,83 @@
 package org.peerquery.rewrite.feature;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.factor.MemoTable;
 import org.peerquery.rewrite.graph.Transition;
 
 /**
- * What one search has learned about the features of one {@link FeatureTable} under the rules of one
- * {@link Transition}. Only {@link GoalUnfolder} fills it, under the lock of its source.
+ * What one search has learned about the features of one {@link FeatureTable} under the rules of
+ * some {@link Transition}s. The entries of a feature for all rules are adjacent, because a goal
+ * takes them one after the other. Only {@link GoalUnfolder} fills it. Used by one thread.
  *
- * <p>The results of a feature start with 1 if they are complete, and else 0. Each alternative
- * follows as a count and that many features. A count of 0 ends them.
+ * <p>The low half of an entry has the feature's branches, and the high half its <i>results</i>.
+ * Each is 0 until it is known. Negative results are inline: they are complete, and hold the at most
+ * three features of the only alternative. Positive ones are the position of a list, which starts
+ * with 1 if it is complete, and else 0. Each alternative follows as a count and that many features.
+ * A count of 0 ends them.
  */
 public final class StepTable {
-  // The fields of the entry for a feature and a rule. Each is 0 until it is known.
-  static final int BRANCHES = 0;
-  static final int RESULTS = 1;
-  private static final int ENTRY_LENGTH = 2;
+  /** The inline results without an alternative. */
+  static final int NO_RESULT = Integer.MIN_VALUE;
+
+  /** Inline results have one more than each feature's number, from the lowest bits on. */
+  static final int INLINE_BITS = 10;
+
+  static final int MAX_INLINE_COUNT = 3;
 
   private static final int NO_ANCHOR_YET = Integer.MIN_VALUE;
-  private static final int INITIAL_RESULT_LENGTH = 64;
-  private static final int[] NO_ENTRIES = {};
+  private static final int INITIAL_LIST_LENGTH = 16;
+  private static final int[] NO_INTS = {};
+  private static final long[] NO_ENTRIES = {};
 
-  private final Transition transition;
   private final FeatureTable target;
-  private final FeatureTable source;
+  private final @Nullable Transition[] transitions;
+  private final boolean skipsRedundantRules;
   private int anchorTable = NO_ANCHOR_YET;
-  private int firstRuleIndex;
-  private int ruleCount;
-  private int[] entries = NO_ENTRIES;
-  private int[] results = NO_ENTRIES;
 
-  /** No results start at 0. */
-  private int resultLength = 1;
+  /**
+   * For each transition the number of its first rule, then the count of all, then their indexes.
+   */
+  private int[] rules = NO_INTS;
+
+  private int ruleCount;
+  private long[] entries = NO_ENTRIES;
+  private int[] lists = NO_INTS;
+
+  /** No list starts at 0. */
+  private int listLength = 1;
 
   private @Nullable MemoTable<Integer> joinResults;
 
   /** The table for goals with another anchor, which take other rules. */
   private @Nullable StepTable next;
 
-  /** Goals go from {@code target} to {@code source}, against the direction of the rules. */
-  public StepTable(Transition transition, FeatureTable target, FeatureTable source) {
-    this.transition = transition;
+  /**
+   * Goals leave {@code target}, against the direction of the rules. Those of one transition must
+   * always go to the same table. A null transition has no rule.
+   */
+  public StepTable(FeatureTable target, @Nullable Transition... transitions) {
+    this(target, transitions, /* skipsRedundantRules= */ false);
+  }
+
+  private StepTable(
+      FeatureTable target, @Nullable Transition[] transitions, boolean skipsRedundantRules) {
     this.target = target;
-    this.source = source;
+    this.transitions = transitions;
+    this.skipsRedundantRules = skipsRedundantRules;
+  }
+
+  /**
+   * Returns the steps of whole goals that have also taken the relay edges of the mapping, and so
+   * need no rule that is {@link Transition#isRedundant redundant} for all their features.
+   */
+  public static StepTable createBesideRelays(FeatureTable target, @Nullable Transition transition) {
+    return new StepTable(target, new Transition[] {transition}, /* skipsRedundantRules= */ true);
+  }
+
+  boolean skipsRedundantRules() {
+    return skipsRedundantRules;
   }
 
   /** Returns the table for the rules that fill the anchor of {@code goal}. */
@@ -51,78 +85,102 @@ public final class StepTable {
     int goalAnchorTable = target.getAnchorTable(goal);
     if (anchorTable == NO_ANCHOR_YET) {
       anchorTable = goalAnchorTable;
-      long ruleIndexes = transition.getRuleIndexes(anchorTable);
-      firstRuleIndex = (int) ruleIndexes;
-      ruleCount = (int) (ruleIndexes >> Integer.SIZE);
+      loadRules();
     }
     if (anchorTable == goalAnchorTable) {
+      if (entries.length < target.getSize() * ruleCount) {
+        entries = Arrays.copyOf(entries, target.getCapacity() * ruleCount);
+      }
       return this;
     }
     if (next == null) {
-      next = new StepTable(transition, target, source);
+      next = new StepTable(target, transitions, skipsRedundantRules);
     }
     return next.selectRules(goal);
   }
 
-  /** Loads the start of each array into the cache. Needs no lock; the result means nothing. */
-  public int prefetchArrays() {
-    return entries.length + results.length + source.prefetchArrays();
+  private void loadRules() {
+    long[] ranges = new long[transitions.length];
+    for (int index = 0; index < ranges.length; index++) {
+      Transition transition = transitions[index];
+      ranges[index] = transition == null ? 0 : transition.getRuleIndexes(anchorTable);
+      ruleCount += (int) (ranges[index] >> Integer.SIZE);
+    }
+    rules = new int[ranges.length + 1 + ruleCount];
+    for (int index = 0, rule = 0; index < ranges.length; index++) {
+      for (int offset = 0; offset < (int) (ranges[index] >> Integer.SIZE); offset++) {
+        rules[ranges.length + 1 + rule++] = (int) ranges[index] + offset;
+      }
+      rules[index + 1] = rule;
+    }
   }
 
-  Transition getTransition() {
-    return transition;
+  /**
+   * Reads the entries of {@code goal}, and the shared memos of its new features. A cache miss costs
+   * an eighth as much in a short loop, where it overlaps with others. The result means nothing.
+   */
+  public long prefetchEntries(int[] goal) {
+    StepTable steps = selectRules(goal);
+    long sum = 0;
+    if (steps.ruleCount > 0) {
+      int ruleIndex = steps.getRuleIndex(steps.ruleCount / 2);
+      for (int feature : goal) {
+        sum +=
+            steps.getEntry(feature, 0) != 0
+                ? 0
+                : target.getFactors().findTransfer(target.getFactorId(feature), ruleIndex);
+      }
+    }
+    return sum;
+  }
+
+  Transition getTransition(int transitionIndex) {
+    return Objects.requireNonNull(transitions[transitionIndex]);
   }
 
   FeatureTable getTarget() {
     return target;
   }
 
-  FeatureTable getSource() {
-    return source;
-  }
-
-  int getRuleCount() {
-    return ruleCount;
+  /** The rules of a transition end where those of the next one start. */
+  int getFirstRule(int transitionIndex) {
+    return rules[transitionIndex];
   }
 
   /** Returns the index of the rule's transfer in each factor. */
-  int getRuleIndex(int ruleNumber) {
-    return firstRuleIndex + ruleNumber;
+  int getRuleIndex(int rule) {
+    return rules[transitions.length + 1 + rule];
+  }
+
+  long getEntry(int feature, int rule) {
+    return entries[feature * ruleCount + rule];
+  }
+
+  long setEntry(int feature, int rule, int branches, int results) {
+    long entry = (long) results << Integer.SIZE | Integer.toUnsignedLong(branches);
+    entries[feature * ruleCount + rule] = entry;
+    return entry;
   }
 
   /** Returns the array that positions refer to, until the next value is appended. */
-  int[] getResults() {
-    return results;
+  int[] getLists() {
+    return lists;
   }
 
   /** Returns the position of {@code value}. */
-  int appendResult(int value) {
-    if (resultLength >= results.length) {
-      results = Arrays.copyOf(results, Math.max(INITIAL_RESULT_LENGTH, 2 * resultLength));
+  int appendToList(int value) {
+    if (listLength >= lists.length) {
+      lists = Arrays.copyOf(lists, Math.max(INITIAL_LIST_LENGTH, 2 * listLength));
     }
-    results[resultLength] = value;
-    return resultLength++;
+    lists[listLength] = value;
+    return listLength++;
   }
 
-  /** Returns the positions of the results of joined features. */
+  /** Returns the results of joined features. */
   MemoTable<Integer> getJoinResults() {
     if (joinResults == null) {
       joinResults = new MemoTable<>();
     }
     return joinResults;
-  }
-
-  int getField(int feature, int ruleNumber, int field) {
-    int index = (feature * ruleCount + ruleNumber) * ENTRY_LENGTH + field;
-    return index < entries.length ? entries[index] : 0;
-  }
-
-  int setField(int feature, int ruleNumber, int field, int value) {
-    int index = (feature * ruleCount + ruleNumber) * ENTRY_LENGTH + field;
-    if (index >= entries.length) {
-      entries = Arrays.copyOf(entries, target.getCapacity() * ruleCount * ENTRY_LENGTH);
-    }
-    entries[index] = value;
-    return value;
   }
 }

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.feature.FeatureTable;
@@ -19,7 +19,7 @@ import org.peerquery.rewrite.graph.CompiledGraph;
 /**
  * Tells whether a goal that came back to a node with more rows will stop doing so. It follows that
  * one cycle alone, so that a recursion is known before its ever larger goals spread over the graph.
- * Its steps are memoized like all others, so only the first query pays for them. Thread-safe.
+ * Its steps are memoized like all others, so only the first query pays for them.
  */
 final class CycleProbe {
   /** A bounded recursion stops growing within a few rounds, since each adds a copy of its rules. */
@@ -40,19 +40,19 @@ final class CycleProbe {
   private record Frontier(CompiledGraph.Edge edge, List<int[]> goals) {}
 
   private final KeptGoals kept;
-  private final SearchSpace space;
-  private final Set<Probe> closedProbes = ConcurrentHashMap.newKeySet();
+  private final SearchContext context;
+  private final Set<Probe> closedProbes = new HashSet<>();
 
-  CycleProbe(KeptGoals kept, SearchSpace space) {
+  CycleProbe(KeptGoals kept, SearchContext context) {
     this.kept = kept;
-    this.space = space;
+    this.context = context;
   }
 
   /**
    * Returns the cycle that {@code rewriting} has just been around, if more rounds keep yielding
    * goals that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
    */
-  @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline, SearchContext context) {
+  @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline) {
     int startDepth = Objects.requireNonNull(rewriting.getPreviousVisit()).getDepth();
     List<Frontier> steps = new ArrayList<>();
     for (Rewriting step = rewriting; step.getParent() != null; step = step.getParent()) {
@@ -62,14 +62,14 @@ final class CycleProbe {
     List<CompiledGraph.Edge> cycle = steps.stream().skip(startDepth).map(Frontier::edge).toList();
     List<String> mappings = cycle.stream().map(CompiledGraph.Edge::mapping).toList();
     if (!closedProbes.add(new Probe(mappings, rewriting.measureSize()))
-        || closesCycle(rewriting, cycle, steps, deadline, context)) {
+        || closesCycle(rewriting, cycle, steps, deadline)) {
       return null;
     }
     return new Recursion(rewriting, mappings, steps.stream().map(this::createStep).toList());
   }
 
   private Recursion.Step createStep(Frontier frontier) {
-    FeatureTable table = space.getTable(frontier.edge().source());
+    FeatureTable table = context.getTable(frontier.edge().source());
     return new Recursion.Step(
         frontier.edge(), frontier.goals().stream().map(table::toFactoredGoal).toList());
   }
@@ -79,8 +79,7 @@ final class CycleProbe {
       Rewriting rewriting,
       List<CompiledGraph.Edge> cycle,
       List<Frontier> steps,
-      Deadline deadline,
-      SearchContext context) {
+      Deadline deadline) {
     int size = rewriting.measureSize();
     Map<CompiledGraph.Node, GoalIndex<int[]>> seen = new HashMap<>();
     List<int[]> frontier = List.of(rewriting.getGoal());
@@ -93,9 +92,9 @@ final class CycleProbe {
             followEdge(
                 frontier,
                 edge,
-                seen.computeIfAbsent(edge.source(), node -> new GoalIndex<>(space.getTable(node))),
-                deadline,
-                context);
+                seen.computeIfAbsent(
+                    edge.source(), node -> new GoalIndex<>(context.getTable(node))),
+                deadline);
         if (frontier == null) {
           return false;
         }
@@ -113,32 +112,33 @@ final class CycleProbe {
 
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
   private @Nullable List<int[]> followEdge(
-      List<int[]> goals,
-      CompiledGraph.Edge edge,
-      GoalIndex<int[]> seen,
-      Deadline deadline,
-      SearchContext context) {
+      List<int[]> goals, CompiledGraph.Edge edge, GoalIndex<int[]> seen, Deadline deadline) {
     GoalContainment containment = context.getContainment();
     List<int[]> added = new ArrayList<>();
     for (int index = 0;
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
       List<int[]> results = new ArrayList<>();
-      if (!context.unfoldGoal(goals.get(index), edge, results)) {
+      if (!context
+          .getUnfolder()
+          .unfoldGoal(
+              goals.get(index),
+              context.getSteps(edge.target()),
+              SearchContext.findEdgeIndex(edge),
+              seen.getTable(),
+              results)) {
         return null;
       }
-      GoalIndex<Rewriting> keptGoals = kept.getIndex(edge.source(), containment);
-      synchronized (seen.getTable()) {
-        for (int[] raw : results) {
-          boolean isNew =
-              !deadline.isExpired()
-                  && !keptGoals.containsGoal(raw, containment)
-                  && !seen.containsGoal(raw, containment);
-          int[] goal = isNew ? containment.minimizeGoal(seen.getTable(), raw) : null;
-          if (goal != null) {
-            seen.addGoal(goal, goal, added::remove, containment);
-            added.add(goal);
-          }
+      GoalIndex<Rewriting> keptGoals = kept.getIndex(edge.source());
+      for (int[] raw : results) {
+        boolean isNew =
+            !deadline.isExpired()
+                && !keptGoals.containsGoal(raw, containment)
+                && !seen.containsGoal(raw, containment);
+        int[] goal = isNew ? containment.minimizeGoal(seen.getTable(), raw) : null;
+        if (goal != null) {
+          seen.addGoal(goal, goal, added::remove, containment);
+          added.add(goal);
         }
       }
     }

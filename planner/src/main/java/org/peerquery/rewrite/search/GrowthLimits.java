@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.UnreachedReason;
@@ -14,7 +13,7 @@ import org.peerquery.rewrite.graph.CompiledGraph;
 /**
  * The limits of one search. Goals have none until a {@link CycleProbe} shows a recursion. The peers
  * from which that cycle can be reached are then <i>limited</i>: they are a gap, and get no goal
- * larger than those that they have. A <i>closed</i> one gets no further goal. Thread-safe.
+ * larger than those that they have. A <i>closed</i> one gets no further goal.
  */
 final class GrowthLimits {
   /** Ends a growth that no single cycle shows. Only the deadline bounds the other goals. */
@@ -24,15 +23,15 @@ final class GrowthLimits {
   private static final long MAX_RECURSION_WORK_PER_PEER = 100_000;
 
   private final CompiledGraph graph;
-  private final List<Recursion> recursions = new CopyOnWriteArrayList<>();
+  private final List<Recursion> recursions = new ArrayList<>();
   private final List<RewritingSearch.Gap> gaps = new ArrayList<>();
 
   /** By node, the kept goals that are larger than when their path was there before. */
   private final int[] returnCounts;
 
   // Each is replaced, and never modified.
-  private volatile BitSet limitedPeers = new BitSet();
-  private volatile BitSet closedPeers = new BitSet();
+  private BitSet limitedPeers = new BitSet();
+  private BitSet closedPeers = new BitSet();
   private long recursionWork;
 
   GrowthLimits(CompiledGraph graph) {
@@ -44,7 +43,7 @@ final class GrowthLimits {
     return recursions;
   }
 
-  synchronized List<RewritingSearch.Gap> listGaps() {
+  List<RewritingSearch.Gap> listGaps() {
     return List.copyOf(gaps);
   }
 
@@ -58,11 +57,9 @@ final class GrowthLimits {
 
   void recordWork(long work) {
     if (!recursions.isEmpty()) {
-      synchronized (this) {
-        recursionWork += work;
-        if (recursionWork > MAX_RECURSION_WORK_PER_PEER * graph.getPeerCount()) {
-          closedPeers = limitedPeers;
-        }
+      recursionWork += work;
+      if (recursionWork > MAX_RECURSION_WORK_PER_PEER * graph.getPeerCount()) {
+        closedPeers = limitedPeers;
       }
     }
   }
@@ -78,7 +75,7 @@ final class GrowthLimits {
   }
 
   /** Records a kept goal whose path has been at its node before, with what its probe found. */
-  synchronized void recordReturn(Rewriting rewriting, @Nullable Recursion recursion) {
+  void recordReturn(Rewriting rewriting, @Nullable Recursion recursion) {
     CompiledGraph.Node node = rewriting.getNode();
     Rewriting previous = Objects.requireNonNull(rewriting.getPreviousVisit());
     boolean isFull =

@@ -20,14 +20,13 @@ public final class Rewriting {
   private final int depth;
   private final long priority;
   private @Nullable MappingPath path;
-  private volatile boolean superseded;
+  private boolean superseded;
   private int traceEntry = SearchTrace.NONE;
 
   // A Bloom filter of the path's nodes, which spares most walks along the path.
   private final long firstNodeBits;
   private final long secondNodeBits;
 
-  /** The caller must hold the lock of {@code table} while other threads search. */
   Rewriting(
       FeatureTable table,
       int[] goal,
@@ -61,7 +60,7 @@ public final class Rewriting {
   /**
    * Is lowest for the fewest lost columns, then the fewest restrictions, then the shortest path.
    */
-  public long getPriority() {
+  long getPriority() {
     return priority;
   }
 
@@ -99,7 +98,6 @@ public final class Rewriting {
     return edge;
   }
 
-  /** Not thread-safe, since it creates the path on first use. */
   public MappingPath getPath() {
     if (path == null) {
       path = parent == null || edge == null ? MappingPath.Empty.INSTANCE : parent.extendPath(edge);

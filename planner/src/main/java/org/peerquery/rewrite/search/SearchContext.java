@@ -1,55 +1,109 @@
 package org.peerquery.rewrite.search;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.EvaluationMeter;
+import org.peerquery.rewrite.factor.FactorTable;
+import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalContainment;
 import org.peerquery.rewrite.feature.GoalUnfolder;
+import org.peerquery.rewrite.feature.ProjectionTable;
+import org.peerquery.rewrite.feature.StepTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.Transition;
 import org.peerquery.rewrite.term.WorkMeter;
 import org.peerquery.rewrite.unfold.Workspace;
 
-/** The buffers and algorithms of one thread that works on one root goal. */
+/**
+ * The features of one root goal at each node, and the buffers and algorithms that work on them.
+ * Used by one thread.
+ */
 public final class SearchContext {
-  private final SearchSpace space;
+  /** The initial capacities of a table for a few goals, and of one for those of a search. */
+  private static final int SMALL_CAPACITY = 8;
+
+  private static final int NODE_CAPACITY = 16;
+
+  private final CompiledGraph graph;
   private final Deadline abortDeadline;
   private final Workspace workspace = new Workspace();
+  private final ProjectionTable projections;
   private final GoalUnfolder unfolder;
   private final GoalContainment containment = new GoalContainment(workspace);
+  private final @Nullable FeatureTable[] tablesByNode;
+  private final @Nullable StepTable[] stepsByNode;
   private final List<int[]> results = new ArrayList<>();
-  private long reportedWork;
-
-  @SuppressWarnings("UnusedVariable") // See consumeSum.
-  private long consumedSum;
 
   /**
+   * @param strictColumns the columns without whose value a goal has no row
    * @param abortDeadline see {@link WorkMeter#setDeadline}
    */
-  public SearchContext(SearchSpace space, Deadline abortDeadline) {
-    this.space = space;
+  public SearchContext(
+      CompiledGraph graph, int columnCount, BitSet strictColumns, Deadline abortDeadline) {
+    this.graph = graph;
     this.abortDeadline = abortDeadline;
     workspace.setDeadline(abortDeadline);
-    unfolder = new GoalUnfolder(workspace, space.getProjections());
+    projections = new ProjectionTable(columnCount, strictColumns);
+    unfolder = new GoalUnfolder(workspace, projections);
+    tablesByNode = new FeatureTable[graph.getNodeCount()];
+    stepsByNode = new StepTable[graph.getNodeCount()];
   }
 
-  /** Returns a context for another thread. */
-  SearchContext createSibling() {
-    return new SearchContext(space, abortDeadline);
-  }
-
-  /**
-   * Runs {@code work} on this context's thread, so that the deadline also stops its patterns and
-   * functions.
-   */
+  /** Runs {@code work}, so that the deadline also stops its patterns and functions. */
   public <T> T callMetered(Supplier<T> work) {
     return EvaluationMeter.ofDeadline(abortDeadline, WorkMeter.DeadlineException::new)
         .callMetered(work::get);
   }
 
-  public SearchSpace getSpace() {
-    return space;
+  ProjectionTable getProjections() {
+    return projections;
+  }
+
+  /** Returns a table that belongs to no node. */
+  public FeatureTable createTable(FactorTable factors) {
+    return new FeatureTable(projections, factors, SMALL_CAPACITY);
+  }
+
+  public FeatureTable getTable(CompiledGraph.Node node) {
+    FeatureTable table = tablesByNode[node.getIndex()];
+    if (table == null) {
+      table =
+          new FeatureTable(
+              projections, graph.getPeer(node.getPeerIndex()).getFactors(), NODE_CAPACITY);
+      tablesByNode[node.getIndex()] = table;
+    }
+    return table;
+  }
+
+  /**
+   * Returns the steps over the relay edges of {@code node}, by their indexes among all its edges.
+   */
+  StepTable getSteps(CompiledGraph.Node node) {
+    StepTable steps = stepsByNode[node.getIndex()];
+    if (steps == null) {
+      @Nullable Transition[] transitions = new Transition[node.getEdges().size()];
+      for (int index = 0; index < transitions.length; index++) {
+        CompiledGraph.Edge edge = node.getEdges().get(index);
+        transitions[index] = edge.kind() == CompiledGraph.Kind.RELAY ? edge.transition() : null;
+      }
+      steps = new StepTable(getTable(node), transitions);
+      stepsByNode[node.getIndex()] = steps;
+    }
+    return steps;
+  }
+
+  /** Returns the index of {@code edge} among those of its target. */
+  @SuppressWarnings("ReferenceEquality") // A graph has one instance of each edge.
+  static int findEdgeIndex(CompiledGraph.Edge edge) {
+    int index = 0;
+    while (edge.target().getEdges().get(index) != edge) {
+      index++;
+    }
+    return index;
   }
 
   public Workspace getWorkspace() {
@@ -68,22 +122,5 @@ public final class SearchContext {
   public List<int[]> clearResults() {
     results.clear();
     return results;
-  }
-
-  /** See {@link GoalUnfolder#unfoldGoal}. {@code edge} must have a transition. */
-  boolean unfoldGoal(int[] goal, CompiledGraph.Edge edge, List<int[]> unfoldings) {
-    return unfolder.unfoldGoal(goal, space.getSteps(edge), unfoldings);
-  }
-
-  /** Keeps the compiler from removing the reads that gave {@code sum}. */
-  void consumeSum(long sum) {
-    consumedSum += sum;
-  }
-
-  /** Returns the work since the last call. */
-  long takeSpentWork() {
-    long work = workspace.getSpentWork() - reportedWork;
-    reportedWork += work;
-    return work;
   }
 }

@@ -12,20 +12,12 @@ import org.peerquery.rewrite.graph.EdgeDiff;
 
 /**
  * The entries of a {@link SearchTrace} whose paths also exist in another graph version. It restores
- * a goal on demand, by unfolding along its path. Used by one thread at a time.
+ * their rewritings on demand. Used by one thread.
  */
-public final class TraceReplay {
-  /**
-   * A path no longer yields its goal, because a limit on work has given a memo another value, or it
-   * yields two goals with that hash.
-   */
-  public static final class MismatchException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
+final class TraceReplay {
   private final SearchTrace trace;
+  private final CompiledGraph graph;
   private final EdgeDiff diff;
-  private final List<Rewriting> roots;
   private final SearchContext context;
   private final BitSet lostEntries = new BitSet();
   private final BitSet peersWithLosses = new BitSet();
@@ -35,6 +27,7 @@ public final class TraceReplay {
   private final int[] lastEntries;
   private final int[] previousEntries;
 
+  /** The projections of {@code context} must have the ids of those of {@code trace}. */
   TraceReplay(
       SearchTrace trace,
       CompiledGraph graph,
@@ -42,33 +35,43 @@ public final class TraceReplay {
       int askerIndex,
       SearchContext context) {
     this.trace = trace;
-    this.roots = roots;
+    this.graph = graph;
     this.context = context;
-    diff = graph.compareEdges(trace.getEdges());
+    diff = graph.compareEdges(trace.getGraph().getEdges());
     restored = new Rewriting[trace.getSize()];
     previousEntries = new int[trace.getSize()];
     lastEntries = new int[graph.getNodeCount()];
     Arrays.fill(lastEntries, SearchTrace.NONE);
     for (int entry = 0; entry < trace.getSize(); entry++) {
       if (trace.getParent(entry) != SearchTrace.NONE) {
-        indexEntry(entry, graph);
-      } else if (findRoots(entry, null).isEmpty()) {
+        indexEntry(entry);
+      } else if (!isRoot(entry, roots, askerIndex)) {
         lostEntries.set(entry);
         peersWithLosses.set(askerIndex);
       }
     }
   }
 
-  private void indexEntry(int entry, CompiledGraph graph) {
+  /** A factor id has its meaning only at the same instance of the peer. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isRoot(int entry, List<Rewriting> roots, int askerIndex) {
+    CompiledGraph earlier = trace.getGraph();
+    return earlier.getPeer(earlier.getPeerIndex(graph.getPeer(askerIndex).getName()))
+            == graph.getPeer(askerIndex)
+        && roots.stream()
+            .anyMatch(
+                root -> Arrays.equals(root.getGoal(), trace.restoreGoal(entry, root.getTable())));
+  }
+
+  private void indexEntry(int entry) {
     CompiledGraph.Edge edge = diff.findSuccessor(trace.getEdgeIndex(entry));
     if (edge == null || lostEntries.get(trace.getParent(entry))) {
       lostEntries.set(entry);
-      String peer = trace.getEdges().get(trace.getEdgeIndex(entry)).source().getPeerName();
-      int peerIndex = graph.findPeerIndex(peer);
+      int peerIndex = graph.findPeerIndex(trace.getEdge(entry).source().getPeerName());
       if (peerIndex >= 0) {
         peersWithLosses.set(peerIndex);
       }
-    } else if (trace.getState(entry) != SearchTrace.ANCESTOR) {
+    } else if (trace.getFlags(entry) != 0) {
       previousEntries[entry] = lastEntries[edge.source().getIndex()];
       lastEntries[edge.source().getIndex()] = entry;
     }
@@ -83,10 +86,6 @@ public final class TraceReplay {
     return diff.getAddedEdges();
   }
 
-  boolean hasEntries(CompiledGraph.Node node) {
-    return lastEntries[node.getIndex()] != SearchTrace.NONE;
-  }
-
   /** Returns the kept rewritings at {@code node}, and a superseded one with the shortest path. */
   List<Rewriting> restoreRewritings(CompiledGraph.Node node) {
     List<Rewriting> rewritings = new ArrayList<>();
@@ -98,23 +97,32 @@ public final class TraceReplay {
     return rewritings.reversed();
   }
 
-  /**
-   * Fills the empty {@code successor} with all entries, at their indexes. The lost ones and those
-   * at {@code changedPeers} become ancestors.
-   */
-  void copyEntries(SearchTrace successor, BitSet changedPeers) {
+  /** Returns a trace that starts with all entries, at their indexes and without their flags. */
+  SearchTrace createSuccessor() {
+    SearchTrace successor = new SearchTrace(graph, trace.getSize() + graph.getNodeCount());
     for (int entry = 0; entry < trace.getSize(); entry++) {
-      int parent = trace.getParent(entry);
       CompiledGraph.Edge edge =
-          parent == SearchTrace.NONE || lostEntries.get(entry)
+          trace.getParent(entry) == SearchTrace.NONE
               ? null
               : diff.findSuccessor(trace.getEdgeIndex(entry));
-      successor.addEntry(
-          parent, edge == null ? SearchTrace.NONE : edge.index(), trace.getGoalHash(entry));
-      if (edge != null && !changedPeers.get(edge.source().getPeerIndex())) {
-        successor.setState(entry, trace.getState(entry));
-      }
+      // An entry without an edge gets no flag again, so nothing reads its node.
+      successor.copyEntry(trace, entry, edge == null ? SearchTrace.NONE : edge.index());
     }
+    return successor;
+  }
+
+  /** Gives the entries at {@code node} their flags in the result of {@link #createSuccessor}. */
+  void copyFlags(CompiledGraph.Node node, SearchTrace successor) {
+    for (int entry = lastEntries[node.getIndex()];
+        entry != SearchTrace.NONE;
+        entry = previousEntries[entry]) {
+      successor.addFlags(entry, trace.getFlags(entry));
+    }
+  }
+
+  /** Returns whether {@code rewriting} was restored, and so was expanded by the earlier search. */
+  boolean isRestored(Rewriting rewriting) {
+    return rewriting.getTraceEntry() < restored.length;
   }
 
   private Rewriting restoreRewriting(int entry, CompiledGraph.Node node) {
@@ -122,56 +130,22 @@ public final class TraceReplay {
     if (rewriting != null) {
       return rewriting;
     }
+    FeatureTable table = context.getTable(node);
+    int[] goal = trace.restoreGoal(entry, table);
     if (trace.getParent(entry) == SearchTrace.NONE) {
-      int[] goal = requireOneGoal(findRoots(entry, node).stream().map(Rewriting::getGoal).toList());
-      FeatureTable table = context.getSpace().getTable(node);
-      synchronized (table) {
-        rewriting = new Rewriting(table, goal, node, null, null);
-      }
+      rewriting = new Rewriting(table, goal, node, null, null);
     } else {
       CompiledGraph.Edge edge =
           Objects.requireNonNull(diff.findSuccessor(trace.getEdgeIndex(entry)));
       rewriting =
-          unfoldRewriting(entry, restoreRewriting(trace.getParent(entry), edge.target()), edge);
+          new Rewriting(
+              table, goal, node, restoreRewriting(trace.getParent(entry), edge.target()), edge);
     }
-    if (trace.getState(entry) != SearchTrace.KEPT || rewriting.getParent() == null) {
+    if (!trace.isKept(entry) || rewriting.getParent() == null) {
       rewriting.markSuperseded();
     }
     rewriting.setTraceEntry(entry);
     restored[entry] = rewriting;
     return rewriting;
-  }
-
-  private Rewriting unfoldRewriting(int entry, Rewriting parent, CompiledGraph.Edge edge) {
-    List<int[]> results = context.clearResults();
-    context.unfoldGoal(parent.getGoal(), edge, results);
-    FeatureTable table = context.getSpace().getTable(edge.source());
-    synchronized (table) {
-      List<int[]> matches = new ArrayList<>(1);
-      for (int[] raw : results) {
-        int[] goal = context.getContainment().minimizeGoal(table, raw);
-        if (goal != null && table.computeHash(goal) == trace.getGoalHash(entry)) {
-          matches.add(goal);
-        }
-      }
-      return new Rewriting(table, requireOneGoal(matches), edge.source(), parent, edge);
-    }
-  }
-
-  /** A hash that two different goals share identifies neither. */
-  private static int[] requireOneGoal(List<int[]> matches) {
-    if (matches.isEmpty()
-        || !matches.stream().allMatch(goal -> Arrays.equals(goal, matches.getFirst()))) {
-      throw new MismatchException();
-    }
-    return matches.getFirst();
-  }
-
-  /** A null {@code node} stands for any. */
-  private List<Rewriting> findRoots(int entry, CompiledGraph.@Nullable Node node) {
-    return roots.stream()
-        .filter(root -> node == null || root.getNode().equals(node))
-        .filter(root -> root.getTable().computeHash(root.getGoal()) == trace.getGoalHash(entry))
-        .toList();
   }
 }

@@ -1,9 +1,7 @@
-package org.peerquery.rewrite.feature;
+package org.peerquery.rewrite.factor;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.factor.ColumnMap;
-import org.peerquery.rewrite.factor.Conversion;
 
 /** Replaces the slots that a column reads by what an unfolding makes them from. */
 final class CellComposer {
@@ -13,7 +11,7 @@ final class CellComposer {
    * Returns the conversion of {@code cell} over the {@link ColumnMap#packCell packed cells} of
    * {@code unfolding}, which has a column for each slot.
    */
-  static Conversion.Application composeCell(Projection.Cell cell, ColumnMap unfolding) {
+  static Conversion.Application composeCell(ProjectionShape.Cell cell, ColumnMap unfolding) {
     // A slot that awaits its replacement is inverted.
     int[] pending = new int[cell.slots().length];
     for (int index = 0; index < pending.length; index++) {

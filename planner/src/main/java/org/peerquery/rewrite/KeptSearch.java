@@ -1,0 +1,260 @@
+package org.peerquery.rewrite;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingPath;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.feature.CellSource;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.search.SearchContext;
+import org.peerquery.rewrite.search.SearchTrace;
+import org.peerquery.rewrite.term.WorkMeter;
+
+/**
+ * What a plan keeps of its search. It takes the last step, to a peer's stored rows, when a query
+ * first needs that, and the plan for another graph version starts from it. Thread-safe once its
+ * plan is published.
+ */
+final class KeptSearch {
+  /** Bounds a step that is taken on demand, and whose result all later queries share. */
+  private static final long STEP_TIMEOUT_MILLIS = 5_000;
+
+  /** The estimated heap use for each peer, with its witness path, its sources and its stops. */
+  private static final int BYTES_PER_PEER = 200;
+
+  private final SearchTrace trace;
+  private final int columnCount;
+  private final BitSet strictColumns;
+
+  /** By peer index, the subqueries that follow from the trace alone. */
+  private final @Nullable PeerSubquery[] subqueries;
+
+  /** By column and peer index, the result of {@link SourceFinder#findSources}. */
+  private final Map<Integer, List<@Nullable List<CellSource>>> sourcesByColumn =
+      new ConcurrentHashMap<>(2);
+
+  private final Set<String> lateLimitedPeers = ConcurrentHashMap.newKeySet(0);
+  private final AtomicInteger goalCount = new AtomicInteger();
+  private volatile Runnable growthListener = () -> {};
+  private boolean isRepairable;
+
+  KeptSearch(SearchTrace trace, int columnCount, BitSet strictColumns) {
+    this.trace = trace;
+    this.columnCount = columnCount;
+    this.strictColumns = strictColumns;
+    subqueries = new PeerSubquery[trace.getGraph().getPeerCount()];
+  }
+
+  SearchTrace getTrace() {
+    return trace;
+  }
+
+  BitSet getStrictColumns() {
+    return strictColumns;
+  }
+
+  void setRepairable(boolean repairable) {
+    isRepairable = repairable;
+  }
+
+  boolean isRepairable() {
+    return isRepairable && !hasLateLimit();
+  }
+
+  /** See {@link GoalPlan#lateLimitedPeers}. */
+  Set<String> getLateLimitedPeers() {
+    return Collections.unmodifiableSet(lateLimitedPeers);
+  }
+
+  boolean hasLateLimit() {
+    return !lateLimitedPeers.isEmpty();
+  }
+
+  /** {@code goals} are those of {@link SubqueryBuilder#addKeptGoals}, or null to defer that. */
+  PeerSubquery addSubquery(
+      int peerIndex, MappingPath witnessPath, SubqueryBuilder.@Nullable StoredGoals goals) {
+    return addSubquery(peerIndex, witnessPath, new LazySubquery(this, peerIndex, goals));
+  }
+
+  private PeerSubquery addSubquery(int peerIndex, MappingPath witnessPath, LazySubquery body) {
+    PeerSubquery subquery =
+        new PeerSubquery(getPeerName(peerIndex), body, body.getPaths(), witnessPath);
+    subqueries[peerIndex] = subquery;
+    return subquery;
+  }
+
+  /** Returns a subquery whose {@code goals} do not follow from the trace alone. */
+  PeerSubquery createUnscreenedSubquery(int peerIndex, SubqueryBuilder.StoredGoals goals) {
+    return new PeerSubquery(
+        getPeerName(peerIndex), new LazySubquery(this, peerIndex, goals), goals.paths());
+  }
+
+  /**
+   * Adds and returns the peer's subquery in {@code earlier}, if the same edges lead to its stored
+   * rows. The goals at their targets and at the peer must be the same.
+   */
+  @SuppressWarnings("ReferenceEquality") // Graph versions share what has not changed.
+  @Nullable PeerSubquery reuseSubquery(int peerIndex, KeptSearch earlier) {
+    CompiledGraph graph = trace.getGraph();
+    CompiledGraph earlierGraph = earlier.trace.getGraph();
+    int earlierIndex = earlierGraph.findPeerIndex(getPeerName(peerIndex));
+    PeerSubquery subquery = earlierIndex < 0 ? null : earlier.subqueries[earlierIndex];
+    if (subquery == null
+        || graph.getPeer(peerIndex) != earlierGraph.getPeer(earlierIndex)
+        || !listStoredTransitions(graph, peerIndex)
+            .equals(listStoredTransitions(earlierGraph, earlierIndex))) {
+      return null;
+    }
+    LazySubquery body = ((LazySubquery) subquery.body()).moveToSearch(this, peerIndex);
+    return body == null ? null : addSubquery(peerIndex, subquery.getWitnessPath(), body);
+  }
+
+  private static List<@Nullable Transition> listStoredTransitions(
+      CompiledGraph graph, int peerIndex) {
+    List<@Nullable Transition> transitions = new ArrayList<>();
+    for (CompiledGraph.Edge edge : graph.getOutgoingEdges(peerIndex)) {
+      if (edge.kind() == CompiledGraph.Kind.STORED_ONLY) {
+        transitions.add(edge.transition());
+      }
+    }
+    return transitions;
+  }
+
+  /**
+   * If the result is incomplete, the peer is among the {@link #getLateLimitedPeers} from now on.
+   */
+  SubqueryBuilder.StoredGoals findStoredGoals(int peerIndex) {
+    SearchContext context = createContext();
+    SubqueryBuilder builder = new SubqueryBuilder(trace, peerIndex, context);
+    try {
+      var _ =
+          context.callMetered(
+              () -> {
+                builder.addKeptGoals();
+                return builder;
+              });
+    } catch (WorkMeter.DeadlineException e) {
+      builder.skipGoals();
+    }
+    SubqueryBuilder.StoredGoals goals = builder.listGoals();
+    if (!goals.isComplete()) {
+      lateLimitedPeers.add(getPeerName(peerIndex));
+    }
+    recordGoals(goals.paths().size());
+    return goals;
+  }
+
+  /**
+   * Returns true only if {@code test} shows that no stored row of a peer passes {@code filters}.
+   */
+  boolean excludesFilters(
+      int peerIndex, List<Selection.Filter> filters, OutputSources.SourceTest test) {
+    for (Selection.Filter filter :
+        subqueries[peerIndex] == null ? List.<Selection.Filter>of() : filters) {
+      if (filter.domain().isEmpty() || excludesFilter(peerIndex, filter, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean excludesFilter(
+      int peerIndex, Selection.Filter filter, OutputSources.SourceTest test) {
+    List<@Nullable List<CellSource>> known = sourcesByColumn.get(filter.column());
+    List<CellSource> sources =
+        (known != null
+                ? known
+                : sourcesByColumn.computeIfAbsent(filter.column(), this::findSources))
+            .get(peerIndex);
+    if (sources == null) {
+      return false;
+    }
+    for (CellSource source : sources) {
+      if (!source.excludesDomain(filter.domain(), test)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<@Nullable List<CellSource>> findSources(int column) {
+    SearchContext context = createContext();
+    SourceFinder finder = new SourceFinder(trace, column, context);
+    List<@Nullable List<CellSource>> sources =
+        new ArrayList<>(Collections.nCopies(subqueries.length, null));
+    try {
+      return context.callMetered(
+          () -> {
+            for (int peerIndex = 0; peerIndex < subqueries.length; peerIndex++) {
+              sources.set(
+                  peerIndex, subqueries[peerIndex] == null ? null : finder.findSources(peerIndex));
+            }
+            return sources;
+          });
+    } catch (WorkMeter.DeadlineException e) {
+      // The remaining peers are screened by their goals.
+      return sources;
+    }
+  }
+
+  /** Returns whether an edge to stored rows alone gives its source a goal. */
+  boolean passesGoal(CompiledGraph.Edge edge) {
+    try {
+      return new SubqueryBuilder(trace, edge.source().getPeerIndex(), createContext())
+          .passesGoal(edge);
+    } catch (WorkMeter.DeadlineException e) {
+      return true;
+    }
+  }
+
+  /** Returns the goal of a trace entry at {@code node}. */
+  FactoredGoal restoreGoal(int entry, CompiledGraph.Node node) {
+    return trace
+        .getGoals()
+        .restoreFactoredGoal(
+            trace.getGoalPosition(entry),
+            trace.getGraph().getPeer(node.getPeerIndex()).getFactors(),
+            columnCount);
+  }
+
+  private SearchContext createContext() {
+    return new SearchContext(
+        trace.getGraph(), columnCount, strictColumns, Deadline.afterMillis(STEP_TIMEOUT_MILLIS));
+  }
+
+  private String getPeerName(int peerIndex) {
+    return trace.getGraph().getPeer(peerIndex).getName();
+  }
+
+  /** Runs {@code listener} each time that the count of goals over stored rows has about doubled. */
+  void setGrowthListener(Runnable listener) {
+    growthListener = listener;
+  }
+
+  /** Records that the plan holds {@code count} further goals over stored rows. */
+  void recordGoals(int count) {
+    int oldCount = goalCount.getAndAdd(count);
+    if (Integer.highestOneBit(oldCount + count) != Integer.highestOneBit(oldCount)) {
+      growthListener.run();
+    }
+  }
+
+  /** Counts the goals over stored rows halfway to the next call of the growth listener. */
+  long estimateBytes() {
+    return trace.estimateBytes()
+        + (long) BYTES_PER_PEER * subqueries.length
+        + PlanCache.BYTES_PER_GOAL * 3L / 2 * Integer.highestOneBit(goalCount.get());
+  }
+}
