@@ -29,6 +29,7 @@ public final class CacheTrainer {
   private static final int CONCURRENT_QUERY_COUNT = 8;
   private static final long RECORDING_GRACE_MILLIS = 120_000;
   private static final String CLI_CACHE_NAME = "cli";
+  private static final List<String> COVERAGE_FORMS = List.of("full", "compact", "reference");
   private static final List<String> QUERIES =
       List.of(
           DemoNetwork.QUERY,
@@ -138,25 +139,30 @@ public final class CacheTrainer {
         CONCURRENT_QUERY_COUNT,
         index -> {
           int shape = index % (QUERIES.size() + 1);
+          String form = COVERAGE_FORMS.get(index / (QUERIES.size() + 1) % COVERAGE_FORMS.size());
           return shape == QUERIES.size()
-              ? askQuery(relay, "SELECT title FROM correspondence WHERE last_name = ?", "Goethe")
-              : askQuery(asker, QUERIES.get(shape), shape == 1 ? "Goethe%" : DemoNetwork.PERSON);
+              ? askQuery(
+                  relay, "SELECT title FROM correspondence WHERE last_name = ?", "Goethe", form)
+              : askQuery(
+                  asker, QUERIES.get(shape), shape == 1 ? "Goethe%" : DemoNetwork.PERSON, form);
         });
     relay.sendRequest("GET", "/metrics", "");
     relay.sendRequest("GET", "/v1/network", "");
     relay.deleteMapping("prague_to_dresden");
-    askQuery(asker, DemoNetwork.QUERY, DemoNetwork.PERSON);
+    askQuery(asker, DemoNetwork.QUERY, DemoNetwork.PERSON, "full");
   }
 
   /**
    * Returns the HTTP status. A refusal on a slow machine is as good a training input as an answer.
    */
-  private static int askQuery(PeerClient client, String sql, String parameter) throws IOException {
+  private static int askQuery(PeerClient client, String sql, String parameter, String coverageForm)
+      throws IOException {
     return client
         .sendRequest(
             "POST",
             "/v1/query",
-            Json.MAPPER.writeValueAsString(Map.of("sql", sql, "params", List.of(parameter))),
+            Json.MAPPER.writeValueAsString(
+                Map.of("sql", sql, "params", List.of(parameter), "coverage", coverageForm)),
             "Accept-Encoding",
             parameter.equals(DemoNetwork.PERSON) ? "gzip" : "identity")
         .statusCode();
