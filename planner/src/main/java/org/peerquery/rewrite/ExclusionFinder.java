@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -48,7 +49,31 @@ final class ExclusionFinder {
     }
   }
 
-  static List<Exclusion> findExclusions(
+  /** Returns the same list for as long as a query's plans stay cached. Thread-safe. */
+  static final class Memo {
+    private final IdentityCache<List<Exclusion>> exclusions = new IdentityCache<>();
+
+    List<Exclusion> getExclusions(
+        CompiledGraph graph,
+        int askerIndex,
+        Collection<GoalPlan> usefulPlans,
+        Collection<GoalPlanner.Result> results) {
+      Supplier<List<Exclusion>> finder =
+          () ->
+              findExclusions(
+                  graph,
+                  askerIndex,
+                  usefulPlans,
+                  results.stream().flatMap(result -> result.stops().stream()).toList());
+      // The first result is that of a root goal at the asking peer, and so identifies the asker.
+      List<Object> inputs = new ArrayList<>(results);
+      inputs.add(graph);
+      inputs.addAll(usefulPlans);
+      return results.isEmpty() ? finder.get() : exclusions.getValue(inputs, finder);
+    }
+  }
+
+  private static List<Exclusion> findExclusions(
       CompiledGraph graph, int askerIndex, Collection<GoalPlan> plans, List<Stop> stops) {
     ExclusionFinder finder = new ExclusionFinder(graph, plans);
     if (finder.involvedPeers.cardinality() == graph.getPeerCount()) {
