@@ -155,3 +155,51 @@ famous person is also the most requested, and so decides the mean answer: 2,400 
 263 rows. With 2,100, the power 1.7, and a limit on half of the prefix queries, it is 180.
 
 Generating 800 databases of 10 MB took 133 s on four threads, and 455 CPU-seconds.
+
+## The features and their rates
+
+The features are drawn separately, so they occur in all combinations. The simple profile lacks those marked *hard*.
+
+**Links.** `n` peers have `2n` two-way links, or `4n` mappings (fewer below 18 peers, or 12 if simple). Preferential attachment yields
+hubs and cycles. Chains of ten peers, one for every 100 peers and at least one, let losses add up. The simple profile has one chain of five.
+
+**Layouts.** Each peer draws its table and column names, their order, its code lists, and unrelated tables up to a total
+of 4 to 60. Surrogate keys count from 1 everywhere, so they collide. Keys, foreign keys, names, identifiers, shelfmarks
+and dates are indexed. One peer in twenty stores text in Unicode NFD. Databases are in WAL mode.
+
+| Feature | Variants |
+| --- | --- |
+| Persons | Columns of the letter, foreign keys, a child table with roles, or a link table with roles. Half of the flat tables have no primary key. |
+| Attribute-value table | At 17% of the peers. *Hard:* at some it also holds shelfmarks, codes, and dates as text. |
+| Other fields | Columns of the letter, or lookup tables. *Hard:* child tables, and fields that a layout lacks. |
+| Natural keys (*hard*) | 4% of the peers key letters by a `peer_scoped` shelfmark, and 3% persons by authority number. |
+| Foreign keys (*hard*) | Declared in the database or in `references`, or undeclared and named `*_id` or listed under `local` |
+| `code_tables`, `defaults` (*hard*) | For kinds, languages, roles and attributes. 15% of the peers have a flag for suppressed letters, which their rules and queries test. |
+| Names | `Surname, Given` or `Surname (Given)`. *Hard:* `Given Surname`, or two columns. |
+| Identifiers | Digits or a URI. *Hard:* an integer, `(DE-588)…` or `gnd:…`. |
+
+**Mappings** differ in what they deliver, and in how they are written.
+
+| Loss | Share of the mappings |
+| --- | --- |
+| A filter on the date, the kind or the language | 12% |
+| A field is not copied | 2.5% for each field but the sender's name |
+| An inner join drops letters without a shelfmark, a recipient or a date (*hard*) | 3%, and all into a layout keyed by shelfmark |
+| A full rule with inner joins beside a fallback rule, so that one unknown field loses several (*hard*) | 6% of those that join for a field of the letter's row |
+| A code has no translation; biographies are not copied (*hard*) | 5% each |
+| `ONLY` in every rule (*hard*) | 1%. A peer without an institution column also names itself as the holder in `ONLY` rules. |
+
+In the hard profile, an author makes keys from primary keys, foreign keys, whole rows, names or shelfmarks, with
+`SET KEYS BY ROW` where values can repeat. Rules for persons copy a table, or are written for each role and join the
+letter. Authors also vary `UNION`, comma joins, `CASE` on roles, joins to code tables, repeated filters, and `||` against
+`FORMAT_TEXT`. Conversions use `FORMAT_TEXT`, `PARSE_TEXT`, `CAST` and `CASE`. No mapping crosses rows or closes a
+recursive cycle, so every answer can be `complete`.
+
+**Data.** Queries ask for about 520 letters per peer, unevenly spread. A person sent 20 on average. At 800 peers there
+are 20,000 such persons, and the most famous sent 2,100 letters, which lie at about 700 peers. One peer has each
+biography. One pair of persons in eight are homonyms, 5% of the letters have two senders, and shelfmarks repeat within
+and across archives. 20% of letters lack a recipient, 20% a place, 10% a person's identifier, 2% the shelfmark, and 5%
+each other field.
+
+Filler letters bring a database to its size, interleaved in the tables and the indexes. No query matches them: other
+persons sent them, on the first 20 days of a month. Up to 64,000 of them are addressed to the persons that queries ask for.

@@ -18,6 +18,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -33,6 +35,7 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
+import org.peerquery.reference.ChaseLimits;
 import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.ReferenceEvaluator;
 import org.peerquery.reference.Rows;
@@ -50,6 +53,19 @@ final class RowAudit {
   private static final int RECORDS_PER_QUERY = 3;
   private static final int ROWS_PER_AUDIT = 3;
   private static final int MAX_SOURCE_COUNT = 3;
+
+  /** The search for missing rows follows only the first paths to each peer that add something. */
+  private static final ChaseLimits SEARCH_LIMITS =
+      new ChaseLimits(
+          12,
+          ChaseLimits.DEFAULT.rowCount(),
+          ChaseLimits.DEFAULT.roundCount(),
+          ChaseLimits.DEFAULT.textLength());
+
+  private static final long HEAP_BYTES_PER_THREAD = 500_000_000;
+
+  /** A row that does not follow costs a chase of whole databases, so the audits end early. */
+  private static final int MAX_VIOLATION_COUNT = 10;
 
   /** The records of each source that are tried for a row, before all stored rows are. */
   private static final List<Integer> RECORD_COUNTS = List.of(3, 30);
@@ -86,13 +102,21 @@ final class RowAudit {
     List<Integer> members =
         new ArrayList<>(IntStream.range(0, topology.peerNames().size()).boxed().toList());
     Collections.shuffle(members, new Random(seed));
-    IntStream.range(0, Math.ceilDiv(maxAuditCount, 2))
-        .mapToObj(
-            turn ->
-                CompletableFuture.runAsync(
-                    () -> auditMember(members.get(turn % members.size()), new Random(seed + turn))))
-        .toList()
-        .forEach(CompletableFuture::join);
+    Runtime runtime = Runtime.getRuntime();
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(
+            Math.clamp(
+                runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors()))) {
+      IntStream.range(0, Math.ceilDiv(maxAuditCount, 2))
+          .mapToObj(
+              turn ->
+                  CompletableFuture.runAsync(
+                      () ->
+                          auditMember(members.get(turn % members.size()), new Random(seed + turn)),
+                      threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
     return new Result(
         new Report.Audit(auditCount.get(), requiredRowCount.get(), derivedRowCount.get()),
         violations);
@@ -100,6 +124,9 @@ final class RowAudit {
 
   /** Audits a random answer with rows of {@code member}, and a suspect one without. */
   private void auditMember(int member, Random random) {
+    if (violations.size() >= MAX_VIOLATION_COUNT) {
+      return;
+    }
     StoredRecordIndex index = indexRecords(member);
     List<Subject> shuffled = new ArrayList<>(subjects);
     shuffled.removeIf(subject -> subject.answer().unreached().containsKey(member));
@@ -147,6 +174,7 @@ final class RowAudit {
       derivedRowCount.incrementAndGet();
       if (!canDeriveRow(subject, row, sources, pathMappings)) {
         addViolation(subject, "row does not follow from its sources and paths", row, member);
+        return;
       }
     }
     String name = topology.peerNames().get(member);
@@ -157,7 +185,8 @@ final class RowAudit {
         chaseRows(
             subject,
             mappings,
-            Map.of(name, index.selectRows(records, data.graph().getLayout(name))));
+            Map.of(name, index.selectRows(records, data.graph().getLayout(name))),
+            SEARCH_LIMITS);
     for (Row row : rows) {
       if (subject.query().aggregation() == null) {
         checkRow(subject, row, member);
@@ -188,7 +217,9 @@ final class RowAudit {
                     index.findRecords(words, RECORD_COUNTS.get(attempt)),
                     data.graph().getLayout(name)));
       }
-      if (Rows.findUncovered(List.of(row), chaseRows(subject, mappings, storedRows)).isEmpty()) {
+      if (Rows.findUncovered(
+              List.of(row), chaseRows(subject, mappings, storedRows, ChaseLimits.DEFAULT))
+          .isEmpty()) {
         return true;
       }
     }
@@ -244,11 +275,14 @@ final class RowAudit {
 
   /** Returns the rows before {@code LIMIT}, with dates as the API spells them. */
   private List<Row> chaseRows(
-      Subject subject, Set<String> mappingNames, Map<String, List<List<Row>>> storedRows) {
+      Subject subject,
+      Set<String> mappingNames,
+      Map<String, List<List<Row>>> storedRows,
+      ChaseLimits limits) {
     SortedMap<String, Mapping> mappings = new TreeMap<>(data.graph().mappings());
     mappings.keySet().retainAll(mappingNames);
     MappingGraph graph = new MappingGraph(0, data.graph().layouts(), mappings, new TreeMap<>());
-    return ReferenceEvaluator.chaseNetwork(graph, storedRows)
+    return ReferenceEvaluator.chaseNetwork(graph, storedRows, limits)
         .evaluateQuery(subject.line().peer(), subject.query())
         .unlimitedRows()
         .stream()
