@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,14 +204,15 @@ public final class EngineBenchmark implements AutoCloseable {
   private void printTimes(List<QueryCost> round) {
     for (Stage stage : Stage.values()) {
       if (executor != null || stage.compareTo(Stage.PLAN) <= 0) {
-        printTime(stage.name(), round, cost -> cost.stageNanos[stage.ordinal()]);
+        printTime(stage.name(), round, cost -> cost.stageNanos.getOrDefault(stage, 0L));
       }
     }
-    printTime("total", round, cost -> Arrays.stream(cost.stageNanos).sum());
+    printTime(
+        "total", round, cost -> cost.stageNanos.values().stream().mapToLong(nanos -> nanos).sum());
     printTime(
         "plan_new",
         round.stream().filter(cost -> cost.isNewText).toList(),
-        cost -> cost.stageNanos[Stage.PLAN.ordinal()]);
+        cost -> cost.stageNanos.getOrDefault(Stage.PLAN, 0L));
   }
 
   private void printTime(String name, List<QueryCost> group, ToLongFunction<QueryCost> nanos) {

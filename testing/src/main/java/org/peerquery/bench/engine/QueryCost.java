@@ -2,6 +2,8 @@ package org.peerquery.bench.engine;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
@@ -19,7 +21,7 @@ final class QueryCost {
 
   final int line;
   final boolean isNewText;
-  final long[] stageNanos = new long[Stage.values().length];
+  final Map<Stage, Long> stageNanos = new EnumMap<>(Stage.class);
   long allocatedBytes;
   long rewritingCount;
   long prunedCount;
@@ -38,7 +40,7 @@ final class QueryCost {
 
   void finishStage(Stage stage) {
     long nanos = THREADS.getCurrentThreadCpuTime();
-    stageNanos[stage.ordinal()] = nanos - stageStartNanos;
+    stageNanos.put(stage, nanos - stageStartNanos);
     stageStartNanos = nanos;
     allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
   }
