@@ -34,6 +34,11 @@ public record PeerSubquery(
     return witnessPath;
   }
 
+  /** Takes the planner's last step now, which fills its memos. It assembles no goal. */
+  public void findGoals() {
+    var _ = paths.size();
+  }
+
   /** Reads no path, since the body decides the rows. */
   @Override
   public boolean equals(@Nullable Object other) {

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.peerquery.logic.Goal;
@@ -49,6 +50,20 @@ public record GoalPlan(
 
   /** A rewriting of the root goal that requires only code tables of {@code peer}. */
   public record CodeGoal(String peer, Goal goal) {}
+
+  /** Returns {@link #unplanned}, and the {@link #lateLimitedPeers} so far that it lacks. */
+  public List<UnplannedPeer> listAllUnplannedPeers() {
+    List<UnplannedPeer> peers = new ArrayList<>(unplanned);
+    for (PeerSubquery subquery : subqueries) {
+      if (lateLimitedPeers.contains(subquery.peer())
+          && unplanned.stream().noneMatch(each -> each.peer().equals(subquery.peer()))) {
+        peers.add(
+            new UnplannedPeer(
+                subquery.peer(), subquery.getWitnessPath(), UnreachedReason.REWRITING_LIMIT));
+      }
+    }
+    return peers;
+  }
 
   /** Returns whether no peer can supply a row. */
   public boolean isEmpty() {

@@ -49,6 +49,7 @@ final class KeptSearch {
   private final AtomicInteger goalCount = new AtomicInteger();
   private volatile Runnable growthListener = () -> {};
   private boolean isRepairable;
+  private boolean hasPlannedLimit;
 
   KeptSearch(SearchTrace trace, int columnCount, BitSet strictColumns) {
     this.trace = trace;
@@ -70,7 +71,7 @@ final class KeptSearch {
   }
 
   boolean isRepairable() {
-    return isRepairable && !hasLateLimit();
+    return isRepairable && lateLimitedPeers.isEmpty();
   }
 
   /** See {@link GoalPlan#lateLimitedPeers}. */
@@ -78,8 +79,13 @@ final class KeptSearch {
     return Collections.unmodifiableSet(lateLimitedPeers);
   }
 
-  boolean hasLateLimit() {
-    return !lateLimitedPeers.isEmpty();
+  /** Records that a subquery met a limit before the plan was published. */
+  void recordLimitedPeer() {
+    hasPlannedLimit = true;
+  }
+
+  boolean hasLimitedPeer() {
+    return hasPlannedLimit || !lateLimitedPeers.isEmpty();
   }
 
   /** {@code goals} are those of {@link SubqueryBuilder#addKeptGoals}, or null to defer that. */

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledGraphCache;
@@ -82,7 +83,10 @@ final class MemoBudget {
           || copy.measureMemoBytes() > SUCCESSOR_SHARE * maxBytes) {
         return;
       }
-      GoalPlanner.planGoal(copy, root, null, deadline, SearchScheduler.IMMEDIATE);
+      GoalPlanner.planGoal(copy, root, null, deadline, SearchScheduler.IMMEDIATE)
+          .plan()
+          .subqueries()
+          .forEach(PeerSubquery::findGoals);
     }
   }
 

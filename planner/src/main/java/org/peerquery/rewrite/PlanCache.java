@@ -52,7 +52,7 @@ final class PlanCache {
   /** Plans one root goal. */
   interface Search {
     GoalPlanner.Result planGoal(
-        GoalPlanner.@Nullable RepairBase base, Deadline deadline, SearchScheduler searches);
+        @Nullable KeptSearch earlier, Deadline deadline, SearchScheduler searches);
   }
 
   private final Cache<RootGoal, Entry> entries;
@@ -153,9 +153,7 @@ final class PlanCache {
     }
     VersionedPlan previous = entry.plan;
     KeptSearch earlier = previous == null ? null : previous.result().search();
-    GoalPlanner.Result result =
-        search.planGoal(
-            earlier == null ? null : new GoalPlanner.RepairBase(earlier), deadline, searches);
+    GoalPlanner.Result result = search.planGoal(earlier, deadline, searches);
     if (!result.timedOut() && graph.getMemoIdentity().equals(memoIdentity)) {
       entry.offerPlan(
           new VersionedPlan(

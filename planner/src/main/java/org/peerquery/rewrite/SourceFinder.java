@@ -32,10 +32,12 @@ final class SourceFinder {
   /** Peers of the same layout share their lists, which keeps a screen in the processor's cache. */
   private final Map<List<CellSource>, List<CellSource>> lists = new HashMap<>();
 
+  /** {@code context} must be unused. */
   SourceFinder(SearchTrace trace, int column, SearchContext context) {
     this.trace = trace;
     this.column = column;
     this.context = context;
+    context.importProjections(trace);
     projectionIds = trace.getGoals().findProjections(column);
     tablesByNode = new FeatureTable[trace.getGraph().getNodeCount()];
   }

@@ -90,7 +90,7 @@ final class ExplanationWriter {
     }
     json.writeEndArray();
     json.writeArrayFieldStart("unplanned");
-    for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
+    for (GoalPlan.UnplannedPeer peer : use.plan().listAllUnplannedPeers()) {
       json.writeStartObject();
       writePeer(json, peer.peer(), use.prefixPaths(List.of(peer.path())));
       json.writeStringField("reason", peer.reason().getWireName());

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
@@ -57,9 +58,11 @@ final class WarmUp {
   private static final int MAX_MAPPING_COUNT = 150;
   private static final int QUERIES_PER_MAPPING = 3;
   private static final Dispatcher EMPTY_DISPATCHER =
-      (_, subqueries, _, _, _) ->
-          CompletableFuture.completedFuture(
-              Collections.nCopies(subqueries.size(), SubqueryResult.EMPTY));
+      (_, subqueries, _, _, _) -> {
+        subqueries.forEach(PeerSubquery::findGoals);
+        return CompletableFuture.completedFuture(
+            Collections.nCopies(subqueries.size(), SubqueryResult.EMPTY));
+      };
 
   private final GraphSource graphs;
   private final Supplier<QueryPipeline> pipeline;

@@ -28,6 +28,7 @@ public record Reach(List<Group> reached, List<String> unplanned, List<Exclusion>
         .values()
         .forEach(goalPlan -> goalPlan.unplanned().forEach(peer -> unplanned.add(peer.peer())));
     Map<String, BitSet> lostColumns = LostColumnFinder.findLostColumns(plan);
+    plan.goalPlans().values().forEach(goalPlan -> unplanned.addAll(goalPlan.lateLimitedPeers()));
     List<Group> groups = new ArrayList<>();
     lostColumns.keySet().stream()
         .filter(peer -> !unplanned.contains(peer))

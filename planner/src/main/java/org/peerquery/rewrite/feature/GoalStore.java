@@ -72,7 +72,7 @@ public final class GoalStore {
   /** Gives the projections the same ids in {@code emptyTable}. */
   public void exportProjections(ProjectionTable emptyTable) {
     for (Projection projection : projections) {
-      emptyTable.importProjection(projection);
+      emptyTable.addProjection(projection);
     }
   }
 

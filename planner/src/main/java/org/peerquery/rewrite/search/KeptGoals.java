@@ -71,6 +71,16 @@ final class KeptGoals {
   void addRewriting(Rewriting rewriting) {
     getIndex(rewriting.getNode())
         .addGoal(rewriting.getGoal(), rewriting, Rewriting::markSuperseded, containment);
+    recordRewriting(rewriting);
+  }
+
+  /** Adds a root goal that another contains, because its empty path is still the shortest. */
+  void addSupersededRoot(Rewriting root) {
+    root.markSuperseded();
+    recordRewriting(root);
+  }
+
+  private void recordRewriting(Rewriting rewriting) {
     offerShortest(rewriting);
     rewriting.setTraceEntry(trace.addRewriting(rewriting));
     changedPeers.set(rewriting.getNode().getPeerIndex());

@@ -59,6 +59,11 @@ public final class SearchContext {
         .callMetered(work::get);
   }
 
+  /** Gives the projections of {@code trace} the same ids here. Must precede all other calls. */
+  public void importProjections(SearchTrace trace) {
+    trace.getGoals().exportProjections(projections);
+  }
+
   ProjectionTable getProjections() {
     return projections;
   }
