@@ -61,10 +61,12 @@ final class MemoBudget {
         searchNumber % SEARCHES_PER_MEASUREMENT == 0
             ? graph.measureMemoBytes()
             : graph.getConversionBytes();
+    // The memos can pass both shares between two measurements.
+    if (memoBytes > WARM_UP_SHARE * maxBytes && successor.get() == null) {
+      searches.offerBackgroundSearch(() -> warmUpSuccessor(graph));
+    }
     if (memoBytes > REPLACEMENT_SHARE * maxBytes) {
       graphs.replaceMemos(graph, () -> successor.getAndSet(null));
-    } else if (memoBytes > WARM_UP_SHARE * maxBytes && successor.get() == null) {
-      searches.offerBackgroundSearch(() -> warmUpSuccessor(graph));
     }
   }
 
