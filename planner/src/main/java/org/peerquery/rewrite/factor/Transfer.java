@@ -85,6 +85,19 @@ public final class Transfer {
     }
   }
 
+  /** Takes the unfoldings of {@code unfolded}, unless another thread has set some. */
+  public synchronized void copyUnfoldings(Transfer unfolded) {
+    if (!isUnfolded) {
+      firstFactor = unfolded.firstFactor;
+      otherFactors = unfolded.otherFactors;
+      slotMap = unfolded.slotMap;
+      slotMapId = unfolded.slotMapId;
+      next = unfolded.next;
+      isComplete = unfolded.isComplete;
+      isUnfolded = true;
+    }
+  }
+
   private void setGoal(FactoredGoal goal) {
     List<Factor> factors = List.of(goal.getFactors());
     FactorTable table = factors.getFirst().getTable();

@@ -148,9 +148,19 @@ public final class AnchorRule {
   public Transfer transferFactor(Factor factor, Workspace workspace) {
     Transfer transfer = getTransfer(factor);
     if (!transfer.isUnfolded()) {
-      transition.unfoldFactor(factor, rules, transfer, workspace);
+      AnchorRule relayed = rule == null ? null : transition.findRelayedRule(factor, rule);
+      if (relayed != null && relayed.getAnchorIndex() == getAnchorIndex()) {
+        transfer.copyUnfoldings(relayed.transferFactor(factor, workspace));
+      } else {
+        transition.unfoldFactor(factor, rules, transfer, workspace);
+      }
     }
     return transfer;
+  }
+
+  /** Returns the index of the body's table that becomes the new anchor, or -1. */
+  private int getAnchorIndex() {
+    return ruleBranches == null ? -1 : ruleBranches.getAnchorIndex();
   }
 
   /** Returns whether {@code factor} would unfold if no literal or filter had to match. */

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite.graph;
 
+import java.util.stream.IntStream;
+import java.util.HashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -23,7 +25,7 @@ import org.peerquery.rewrite.unfold.RuleSet;
 /**
  * What the {@code ONLY} rules of a mapping add to its relayed rules, which apply to stored rows
  * too. An {@code ONLY} rule mostly repeats a relayed one with a further column, and then adds
- * nothing to a goal that does not read that column. Thread-safe once all rules are added.
+ * nothing to a goal that does not read that column. Immutable.
  */
 final class OnlyRules {
   /** The rename of a {@code FROM} entry that the relayed rule lacks. */
@@ -35,23 +37,61 @@ final class OnlyRules {
    */
   private final Map<CompiledRule, @Nullable BitSet> addedColumns = new IdentityHashMap<>(4);
 
-  /** Adds the compiled forms of {@code rule}, which is none of {@code relayedRules}. */
-  void addRule(KeyedRule rule, List<CompiledRule> compiledRules, List<KeyedRule> relayedRules) {
-    BitSet fewest = null;
-    for (KeyedRule relayed : relayedRules) {
-      BitSet columns = findAddedColumns(rule, relayed);
-      if (columns != null && (fewest == null || columns.cardinality() < fewest.cardinality())) {
-        fewest = columns;
+  /**
+   * By rule, the index among the relayed rules of its table of one with the same required body, and
+   * the same cells outside {@link #addedColumns}.
+   */
+  private final Map<CompiledRule, Integer> relayedIndexes = new IdentityHashMap<>();
+
+  /** {@code compiledRules} has the compiled forms of each of {@code rules}. */
+  OnlyRules(List<KeyedRule> rules, List<List<CompiledRule>> compiledRules) {
+    Map<Integer, Integer> countsByTable = new HashMap<>();
+    for (int index = 0; index < rules.size(); index++) {
+      if (!rules.get(index).select().storedOnly()) {
+        int table = rules.get(index).targetTableIndex();
+        for (CompiledRule compiled : compiledRules.get(index)) {
+          relayedIndexes.put(compiled, countsByTable.merge(table, 1, Integer::sum) - 1);
+        }
       }
     }
-    for (CompiledRule compiled : compiledRules) {
+    for (int index = 0; index < rules.size(); index++) {
+      if (rules.get(index).select().storedOnly()) {
+        addOnlyRule(index, rules, compiledRules);
+      }
+    }
+  }
+
+  private void addOnlyRule(int index, List<KeyedRule> rules, List<List<CompiledRule>> compiledRules) {
+    BitSet fewest = null;
+    int closestIndex = -1;
+    for (int other = 0; other < rules.size(); other++) {
+      BitSet columns = findAddedColumns(rules.get(index), rules.get(other));
+      if (columns != null && (fewest == null || columns.cardinality() < fewest.cardinality())) {
+        fewest = columns;
+        closestIndex = other;
+      }
+    }
+    List<CompiledRule> own = compiledRules.get(index);
+    for (CompiledRule compiled : own) {
       addedColumns.put(compiled, fewest);
+    }
+    List<CompiledRule> closest = fewest == null ? List.of() : compiledRules.get(closestIndex);
+    if (own.size() == 1 && closest.size() == 1 && closest.getFirst().choiceCount() == 0) {
+      int[] entries =
+          Objects.requireNonNull(
+              matchEntries(rules.get(index).select(), rules.get(closestIndex).select()));
+      long required = own.getFirst().requiredTables();
+      if (required == closest.getFirst().requiredTables()
+          && IntStream.range(0, entries.length)
+              .allMatch(entry -> (required >> entry & 1) == 0 || entries[entry] == entry)) {
+        relayedIndexes.put(own.getFirst(), relayedIndexes.get(closest.getFirst()));
+      }
     }
   }
 
   private static @Nullable BitSet findAddedColumns(KeyedRule rule, KeyedRule relayed) {
     int[] entries =
-        rule.targetTableIndex() == relayed.targetTableIndex()
+        rule.targetTableIndex() == relayed.targetTableIndex() && !relayed.select().storedOnly()
             ? matchEntries(rule.select(), relayed.select())
             : null;
     if (entries == null) {
@@ -112,31 +152,52 @@ final class OnlyRules {
    *
    * @param anchorRule one of {@code rules}, or null if {@code factor} has no anchor
    */
-  @SuppressWarnings("ReferenceEquality") // The anchor is one of the atoms.
   boolean needsRule(Factor factor, @Nullable CompiledRule anchorRule, RuleSet rules) {
+    return anchorRule != null && addedColumns.containsKey(anchorRule)
+        ? addsAnchorRows(factor, anchorRule)
+        : addsOtherRows(factor, rules);
+  }
+
+  /**
+   * Returns the index among the relayed rules of its table of one through which {@code factor}
+   * unfolds as through {@code anchorRule}, or -1.
+   */
+  int findRelayedIndex(Factor factor, CompiledRule anchorRule, RuleSet rules) {
+    Integer index = relayedIndexes.get(anchorRule);
+    return index == null || addsAnchorRows(factor, anchorRule) || addsOtherRows(factor, rules)
+        ? -1
+        : index;
+  }
+
+  private boolean addsAnchorRows(Factor factor, CompiledRule anchorRule) {
+    return addsRows(anchorRule, Objects.requireNonNull(Anchors.findAnchor(factor.getGoal())));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The anchor is one of the atoms.
+  private boolean addsOtherRows(Factor factor, RuleSet rules) {
     Atom anchor = Anchors.findAnchor(factor.getGoal());
-    if (anchorRule != null && addedColumns.containsKey(anchorRule)) {
-      return addsRows(anchorRule, Objects.requireNonNull(anchor));
-    }
     for (Conjunction part : Goals.listParts(factor.getGoal())) {
       for (Atom atom : part.getAtomArray()) {
-        if (atom != anchor
-            && Arrays.stream(rules.findRules(atom))
-                .anyMatch(
-                    rule ->
-                        addedColumns.containsKey(rule)
-                            && addsRows(rule, atom)
-                            && !rule.contradictsAtom(atom, part))) {
-          return true;
+        for (CompiledRule rule : atom == anchor ? RuleSet.NO_RULES : rules.findRules(atom)) {
+          if (addsRows(rule, atom) && !rule.contradictsAtom(atom, part)) {
+            return true;
+          }
         }
       }
     }
     return false;
   }
 
-  private boolean addsRows(CompiledRule onlyRule, Atom atom) {
-    BitSet columns = addedColumns.get(onlyRule);
-    return columns == null
-        || columns.stream().anyMatch(column -> atom.getVariable(column) != Atom.UNUSED);
+  private boolean addsRows(CompiledRule rule, Atom atom) {
+    BitSet columns = addedColumns.get(rule);
+    if (columns == null) {
+      return addedColumns.containsKey(rule);
+    }
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      if (atom.getVariable(column) != Atom.UNUSED) {
+        return true;
+      }
+    }
+    return false;
   }
 }

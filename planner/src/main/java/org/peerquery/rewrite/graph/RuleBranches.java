@@ -106,6 +106,10 @@ final class RuleBranches {
     return selected >>> branches.length != 0 || branches.length + rule.choiceCount() > Long.SIZE;
   }
 
+  int getAnchorIndex() {
+    return anchorIndex;
+  }
+
   CompiledRule.Head createRowHead() {
     return rule.createRowHead(anchorIndex);
   }
