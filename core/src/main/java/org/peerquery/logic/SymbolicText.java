@@ -30,7 +30,12 @@ public final class SymbolicText {
   }
 
   public static boolean hasSymbol(String text) {
-    return text.chars().anyMatch(character -> getSymbolIndex(character) >= 0);
+    for (int position = 0; position < text.length(); position++) {
+      if (getSymbolIndex(text.charAt(position)) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false only if the spelling of no value of {@code type} contains {@code text}. */

@@ -15,6 +15,11 @@ public final class TemplateComposition {
   /** A symbol that composes at all does so with one of these marks. */
   private static final List<String> SYMBOL_MARKS = List.of("\u0301", "\u0338");
 
+  private static final char LAST_ASCII = 0x7F;
+
+  /** These compose with U+0338, and no other ASCII symbol composes. */
+  private static final String COMPOSING_ASCII_SYMBOLS = "<=>";
+
   private TemplateComposition() {}
 
   /** Returns false only if no text changes the end of {@code literal} when it is appended. */
@@ -23,6 +28,9 @@ public final class TemplateComposition {
       return false;
     }
     int last = literal.codePointBefore(literal.length());
+    if (last <= LAST_ASCII) {
+      return Character.isLetter(last) || COMPOSING_ASCII_SYMBOLS.indexOf(last) >= 0;
+    }
     return Character.isLetter(last)
         || isCombining(last)
         || SYMBOL_MARKS.stream()
@@ -38,10 +46,12 @@ public final class TemplateComposition {
 
   /** Returns false only if the template of {@code segments} keeps its literals for all parts. */
   public static boolean canCompose(List<String> segments) {
-    return segments.stream().skip(1).anyMatch(TemplateComposition::canComposeAtStart)
-        || segments.stream()
-            .limit(segments.size() - 1L)
-            .anyMatch(TemplateComposition::canComposeAtEnd);
+    for (int index = 1; index < segments.size(); index++) {
+      if (canComposeAtStart(segments.get(index)) || canComposeAtEnd(segments.get(index - 1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -115,7 +115,11 @@ public final class Anchors {
     if (goals.size() == 1) {
       return goals.getFirst();
     }
-    int[] roots = new int[goals.stream().mapToInt(Goal::variableCount).sum()];
+    int rootCount = 0;
+    for (Goal goal : goals) {
+      rootCount += goal.variableCount();
+    }
+    int[] roots = new int[rootCount];
     Arrays.setAll(roots, variable -> variable);
     Atom anchor = mergeAnchors(goals, roots);
     ConjunctionBuilder required = new ConjunctionBuilder();

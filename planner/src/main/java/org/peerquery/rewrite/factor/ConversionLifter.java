@@ -47,7 +47,9 @@ final class ConversionLifter {
       applications.add(liftColumn(column));
       Output output = Outputs.findOutput(goal.required().getOutputArray(), column);
       if (strictColumns.get(column - 1) && output != null) {
-        Arrays.stream(applications.getLast().arguments()).forEach(strictSlots::set);
+        for (int slot : applications.getLast().arguments()) {
+          strictSlots.set(slot);
+        }
         // The goal has no row where this column's conversion fails.
         constraints.removeIf(
             constraint ->
@@ -57,25 +59,26 @@ final class ConversionLifter {
       }
     }
     // NullTests can have removed the test of a strict slot, which a LEFT JOIN would make optional.
-    strictSlots.stream()
-        .mapToObj(slot -> slots.getElement(slot).getFirst())
-        .filter(output -> output != null && output.getCopiedVariable() != Output.COMPUTED)
-        .mapToInt(output -> Objects.requireNonNull(output).getCopiedVariable())
-        .distinct()
-        .filter(variable -> Goals.findDomain(goal.required(), variable) == null)
-        .forEach(
-            variable ->
-                constraints.add(
-                    new Constraint.Member(Variables.getVariable(variable), Domain.VALUES)));
+    BitSet testedVariables = new BitSet();
+    for (int slot = strictSlots.nextSetBit(0); slot >= 0; slot = strictSlots.nextSetBit(slot + 1)) {
+      Output output = slots.getElement(slot).getFirst();
+      int variable = output == null ? Output.COMPUTED : output.getCopiedVariable();
+      if (variable != Output.COMPUTED
+          && !testedVariables.get(variable)
+          && Goals.findDomain(goal.required(), variable) == null) {
+        testedVariables.set(variable);
+        constraints.add(new Constraint.Member(Variables.getVariable(variable), Domain.VALUES));
+      }
+    }
     Conjunction required =
         new Conjunction(goal.required().atoms(), constraints, goal.required().outputs());
-    PrimitiveIterator.OfInt partIndexes = IntStream.range(0, parts.size()).iterator();
+    int[] partIndex = {0};
     slotGoal =
         Goals.mapParts(
             Goals.replaceRequired(goal, required),
             goal.variableCount(),
             slots.size() + 1,
-            part -> part.withOutputs(listSlotOutputs(partIndexes.nextInt())));
+            part -> part.withOutputs(listSlotOutputs(partIndex[0]++)));
   }
 
   Goal getSlotGoal() {

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.factor;
 
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,22 +23,31 @@ final class FactorOrder {
 
   /** Lists the columns after column 0 that {@code goal} outputs. */
   static int[] orderColumns(Goal goal) {
-    Map<Integer, Integer> hashes = new TreeMap<>();
-    Conjunction required = goal.required();
+    BitSet columns = new BitSet();
     List<Conjunction> parts = Goals.listParts(goal);
+    for (Conjunction part : parts) {
+      for (Output output : part.getOutputArray()) {
+        columns.set(output.column());
+      }
+    }
+    columns.clear(Anchors.ANCHOR_COLUMN);
+    if (columns.cardinality() <= 1) {
+      return columns.isEmpty() ? new int[0] : new int[] {columns.length() - 1};
+    }
+    int[] hashes = new int[columns.length()];
+    Conjunction required = goal.required();
     for (int index = 0; index < parts.size(); index++) {
       Conjunction part = parts.get(index);
       for (Output output : part.getOutputArray()) {
         int variable = Variables.findSoleVariable(output.term());
-        int hash =
+        hashes[output.column()] +=
             hashVariable(variable, part) + (index == 0 ? 0 : 31 * hashVariable(variable, required));
-        hashes.merge(output.column(), hash, Integer::sum);
       }
     }
-    hashes.remove(Anchors.ANCHOR_COLUMN);
-    return hashes.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue())
-        .mapToInt(Map.Entry::getKey)
+    return columns.stream()
+        .boxed()
+        .sorted(Comparator.comparingInt(column -> hashes[column]))
+        .mapToInt(Integer::intValue)
         .toArray();
   }
 
@@ -49,6 +59,10 @@ final class FactorOrder {
             goal.variableCount(),
             goal.columnCount(),
             part -> {
+              if (!repeatsTable(part)) {
+                // The canonical form orders the atoms by table.
+                return part;
+              }
               Atom[] atoms = part.getAtomArray().clone();
               Arrays.sort(atoms, Comparator.comparingInt(atom -> hashAtom(atom, part)));
               return Goals.replaceAtoms(part, atoms);
@@ -58,6 +72,14 @@ final class FactorOrder {
       Arrays.sort(group, Comparator.comparingInt(FactorOrder::hashPart));
     }
     return sorted;
+  }
+
+  private static boolean repeatsTable(Conjunction part) {
+    long tables = 0;
+    for (Atom atom : part.getAtomArray()) {
+      tables |= 1L << atom.getTableIndex();
+    }
+    return Long.bitCount(tables) < part.getAtomArray().length;
   }
 
   private static int hashPart(Conjunction part) {

@@ -51,6 +51,7 @@ final class FactorSplitter {
   private final BitSet statedVariables = new BitSet();
 
   private final List<Component> components = new ArrayList<>();
+  private final ConjunctionBuilder builder = new ConjunctionBuilder();
 
   private FactorSplitter(Goal goal, Atom anchor, BitSet strictSlots) {
     this.goal = goal;
@@ -98,7 +99,8 @@ final class FactorSplitter {
           .groups
           .add(group);
     }
-    List<Goal> goals = new ArrayList<>(components.stream().map(this::buildGoal).toList());
+    List<Goal> goals = new ArrayList<>();
+    components.forEach(component -> goals.add(buildGoal(component)));
     for (Constraint.Member member : anchorDomains) {
       if (!statedVariables.get(Variables.findSoleVariable(member.term()))) {
         goals.add(buildGoal(addConstraint(member)));
@@ -141,7 +143,6 @@ final class FactorSplitter {
                     : Atom.UNUSED);
     BitSet stated = findStatedVariables(component, ownAnchor);
     statedVariables.or(stated);
-    ConjunctionBuilder builder = new ConjunctionBuilder();
     builder.addAtom(ownAnchor);
     component.atoms.forEach(builder::addAtom);
     component.constraints.forEach(builder::addAnyConstraint);
@@ -155,13 +156,14 @@ final class FactorSplitter {
     }
     List<Output> outputs = new ArrayList<>(component.outputs);
     outputs.addFirst(new Output(Anchors.ANCHOR_COLUMN, Variables.getVariable(rowVariable)));
-    return new Goal(
-        goal.variableCount(),
-        goal.columnCount(),
-        builder.buildConjunction(outputs.toArray(Output[]::new)),
-        component.groups.stream()
-            .map(group -> Arrays.stream(group).map(part -> stateJoins(part, stated)).toList())
-            .toList());
+    Conjunction required = builder.buildConjunction(outputs.toArray(Output[]::new));
+    Conjunction[][] groups = component.groups.toArray(Goals.NO_GROUPS);
+    for (int index = 0; index < groups.length; index++) {
+      Conjunction[] group = groups[index].clone();
+      Arrays.setAll(group, position -> stateJoins(group[position], stated));
+      groups[index] = group;
+    }
+    return new Goal(goal.variableCount(), goal.columnCount(), required, groups);
   }
 
   /**
@@ -185,7 +187,6 @@ final class FactorSplitter {
 
   /** Gives {@code alternative} the domains for its joins and calls that the required part lost. */
   private Conjunction stateJoins(Conjunction alternative, BitSet stated) {
-    ConjunctionBuilder builder = new ConjunctionBuilder();
     builder.addBody(alternative, IntUnaryOperator.identity());
     Function<Domain, IntConsumer> requirement =
         domain ->

@@ -51,13 +51,14 @@ public final class GoalFactorizer {
     if (Anchors.findAnchor(slotGoal) == null) {
       slotGoal = AnchorChoice.markBestAnchor(slotGoal, table.getLayout());
     }
-    List<Goal> components = new ArrayList<>(FactorSplitter.splitGoal(slotGoal, strictSlots));
-    // The factors without slots, which the transfers of one rule mostly share, come last.
-    components.sort(Comparator.comparing(each -> FactorOrder.orderColumns(each).length == 0));
+    List<Goal> components = FactorSplitter.splitGoal(slotGoal, strictSlots);
     Factor[] factors = new Factor[components.size()];
     int[] cellsBySlot = new int[slotGoal.columnCount() - 1];
-    for (int index = 0; index < factors.length; index++) {
-      int[] slotColumns = FactorOrder.orderColumns(components.get(index));
+    // The factors without slots, which the transfers of one rule mostly share, come last.
+    List<Factor> filters = new ArrayList<>();
+    int index = 0;
+    for (Goal component : components) {
+      int[] slotColumns = FactorOrder.orderColumns(component);
       int[] columns = new int[slotColumns.length + 1];
       BitSet strict = new BitSet(0);
       for (int slot = 0; slot < slotColumns.length; slot++) {
@@ -65,13 +66,25 @@ public final class GoalFactorizer {
         cellsBySlot[slotColumns[slot] - 1] = ColumnMap.packCell(index, slot);
         strict.set(slot, strictSlots.get(slotColumns[slot] - 1));
       }
-      Goal ordered = FactorOrder.orderParts(Goals.selectColumns(components.get(index), columns));
-      factors[index] = table.internFactor(workspace.canonicalizeGoal(ordered), strict);
+      Goal ordered = FactorOrder.orderParts(Goals.selectColumns(component, columns));
+      Factor factor = table.internFactor(workspace.canonicalizeGoal(ordered), strict);
+      if (slotColumns.length == 0) {
+        filters.add(factor);
+      } else {
+        factors[index++] = factor;
+      }
+    }
+    for (Factor filter : filters) {
+      factors[index++] = filter;
     }
     List<Conversion.Application> applications = lifter.getApplications();
     @Nullable Conversion[] conversions = new Conversion[applications.size()];
     int[] firstCells = new int[conversions.length];
-    int[] cells = new int[applications.stream().mapToInt(each -> each.arguments().length).sum()];
+    int argumentCount = 0;
+    for (Conversion.Application application : applications) {
+      argumentCount += application.arguments().length;
+    }
+    int[] cells = new int[argumentCount];
     for (int column = 0, cellCount = 0; column < conversions.length; column++) {
       conversions[column] = applications.get(column).conversion();
       firstCells[column] = cellCount;

@@ -18,9 +18,9 @@ public final class ConjunctionBuilder {
   private static final Constraint[] NO_CONSTRAINTS = new Constraint[0];
 
   private final ArrayList<Constraint> otherConstraints = new ArrayList<>();
-  private Atom[] atoms = new Atom[32];
-  private int[] variables = new int[32];
-  private Domain[] domains = new Domain[32];
+  private Atom[] atoms = new Atom[8];
+  private int[] variables = new int[8];
+  private Domain[] domains = new Domain[8];
   private int atomCount;
   private int domainCount;
 

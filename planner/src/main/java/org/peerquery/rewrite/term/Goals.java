@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.term;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.peerquery.logic.Output;
 
 /** Traverses and rebuilds goals. */
 public final class Goals {
+  public static final Conjunction[][] NO_GROUPS = new Conjunction[0][];
+
   private Goals() {}
 
   public static List<Conjunction> listAlternatives(Goal goal) {
@@ -31,17 +34,44 @@ public final class Goals {
     return parts;
   }
 
+  /** Returns whether the required part or an alternative satisfies {@code predicate}. */
+  public static boolean hasPart(Goal goal, Predicate<Conjunction> predicate) {
+    for (Conjunction[] group : goal.getGroupArrays()) {
+      for (Conjunction alternative : group) {
+        if (predicate.test(alternative)) {
+          return true;
+        }
+      }
+    }
+    return predicate.test(goal.required());
+  }
+
+  public static boolean hasAtom(Conjunction part, Predicate<Atom> predicate) {
+    for (Atom atom : part.getAtomArray()) {
+      if (predicate.test(atom)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static boolean hasAtoms(Goal goal) {
-    return listParts(goal).stream().anyMatch(part -> part.getAtomArray().length > 0);
+    return hasPart(goal, part -> part.getAtomArray().length > 0);
   }
 
   /** Counts the conjunctions, their atoms and their constraints on calls. */
   public static int countParts(Goal goal) {
-    int count = 0;
-    for (Conjunction part : listParts(goal)) {
-      count += 1 + part.getAtomArray().length + part.getOtherConstraints().length;
+    int count = countParts(goal.required());
+    for (Conjunction[] group : goal.getGroupArrays()) {
+      for (Conjunction alternative : group) {
+        count += countParts(alternative);
+      }
     }
     return count;
+  }
+
+  private static int countParts(Conjunction part) {
+    return 1 + part.getAtomArray().length + part.getOtherConstraints().length;
   }
 
   /**
@@ -51,7 +81,7 @@ public final class Goals {
   public static Goal mapParts(
       Goal goal, int variableCount, int columnCount, UnaryOperator<Conjunction> mapper) {
     Conjunction required = mapper.apply(goal.required());
-    List<List<Conjunction>> groups = new ArrayList<>();
+    List<Conjunction[]> groups = new ArrayList<>();
     for (Conjunction[] group : goal.getGroupArrays()) {
       List<Conjunction> alternatives = new ArrayList<>(group.length);
       for (Conjunction alternative : group) {
@@ -61,10 +91,10 @@ public final class Goals {
         }
       }
       if (!alternatives.isEmpty()) {
-        groups.add(alternatives);
+        groups.add(alternatives.toArray(Conjunction[]::new));
       }
     }
-    return new Goal(variableCount, columnCount, required, groups);
+    return new Goal(variableCount, columnCount, required, groups.toArray(NO_GROUPS));
   }
 
   /** Returns the goal whose column i is {@code columns[i]} of {@code goal}, or NULL for -1. */

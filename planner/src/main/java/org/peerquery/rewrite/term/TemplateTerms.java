@@ -153,6 +153,7 @@ final class TemplateTerms {
   static boolean isUnambiguous(Term.Call call) {
     if (!(call.function() instanceof FormatText format)
         || format.segments().size() != 3
+        || !(call.getArgument(0) instanceof Term.Call)
         || TemplateComposition.canCompose(format.segments())) {
       return false;
     }
@@ -173,7 +174,12 @@ final class TemplateTerms {
   }
 
   private static @Nullable TemplateTerms flattenForTemplate(List<String> segments, Term term) {
-    return segments.stream().anyMatch(SymbolicText::hasSymbol) ? null : flattenTerm(term);
+    for (int index = 0; index < segments.size(); index++) {
+      if (SymbolicText.hasSymbol(segments.get(index))) {
+        return null;
+      }
+    }
+    return flattenTerm(term);
   }
 
   private static boolean canContain(Term term, String literal) {

@@ -116,12 +116,9 @@ public final class Variables {
       return new Output(
           output.column(), getVariable(renaming.applyAsInt(output.getCopiedVariable())));
     }
-    return new Output(
-        output.column(),
-        renameTerm(output.term(), renaming),
-        output.guards().isEmpty()
-            ? List.of()
-            : output.guards().stream().map(guard -> renameMember(guard, renaming)).toList());
+    Constraint.Member[] guards = new Constraint.Member[output.guards().size()];
+    Arrays.setAll(guards, index -> renameMember(output.guards().get(index), renaming));
+    return new Output(output.column(), renameTerm(output.term(), renaming), List.of(guards));
   }
 
   private static Constraint.Member renameMember(

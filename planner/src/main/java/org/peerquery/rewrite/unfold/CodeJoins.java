@@ -31,7 +31,7 @@ final class CodeJoins {
 
   /** Returns goals whose union is {@code goal}. */
   static List<Goal> splitJoins(Goal goal) {
-    if (Goals.listParts(goal).stream().allMatch(part -> findJoin(part) == null)) {
+    if (!Goals.hasPart(goal, part -> findJoin(part) != null)) {
       return List.of(goal);
     }
     List<List<Conjunction>> groups = new ArrayList<>();

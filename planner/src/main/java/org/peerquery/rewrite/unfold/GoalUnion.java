@@ -43,7 +43,7 @@ public final class GoalUnion {
   /** Merges the goals that differ only in {@link NullTests tests for NULL}. */
   @SuppressWarnings("ReferenceEquality") // An unchanged part is the same instance.
   void mergeNullCases() {
-    for (Member member : List.copyOf(members)) {
+    for (Member member : members.size() > 1 ? List.copyOf(members) : List.<Member>of()) {
       Goal goal = member.goal();
       if (members.size() > 1 && members.contains(member)) {
         Conjunction required =
@@ -68,7 +68,9 @@ public final class GoalUnion {
   }
 
   public List<Goal> listGoals() {
-    return members.stream().map(Member::goal).toList();
+    List<Goal> goals = new ArrayList<>(members.size());
+    members.forEach(member -> goals.add(member.goal()));
+    return goals;
   }
 
   private boolean containsGoal(Goal goal) {

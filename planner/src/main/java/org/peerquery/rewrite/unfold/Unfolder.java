@@ -43,7 +43,6 @@ public final class Unfolder {
   private static final int MAX_COMBINATION_COUNT = 4;
 
   private static final int MAX_RESULT_COUNT = 1024;
-  private static final Conjunction[][] NO_GROUPS = new Conjunction[0][];
 
   /** The rewritten goals. Unless {@code complete}, a work limit cut the enumeration short. */
   public record Unfolding(List<Goal> goals, boolean complete) {}
@@ -204,7 +203,7 @@ public final class Unfolder {
         long tables = substitution.findOptionalTables(outputs[index]);
         if (tables != 0) {
           requiredOutputs = Outputs.copyWithout(requiredOutputs, index);
-          addPart(parts, new OptionalPart(new Output[] {outputs[index]}, NO_GROUPS, tables));
+          addPart(parts, new OptionalPart(new Output[] {outputs[index]}, Goals.NO_GROUPS, tables));
         }
       }
       for (Conjunction[] group : groups) {
@@ -249,7 +248,7 @@ public final class Unfolder {
               groupCount == parts.size()
                   ? unfoldedGroups
                   : Arrays.copyOf(unfoldedGroups, groupCount));
-      Goal withoutGroups = new Goal(peakVariableCount, columnCount, required, NO_GROUPS);
+      Goal withoutGroups = new Goal(peakVariableCount, columnCount, required, Goals.NO_GROUPS);
       if (Goals.countParts(withoutGroups) > MAX_PART_COUNT) {
         complete = false;
       } else if (Goals.countParts(goal) > MAX_TOTAL_PART_COUNT) {
@@ -357,7 +356,7 @@ public final class Unfolder {
           return;
         }
         Output[] promotedOutputs = Outputs.concatenateOutputs(requiredOutputs, outputs);
-        Conjunction[][] otherGroups = NO_GROUPS;
+        Conjunction[][] otherGroups = Goals.NO_GROUPS;
         for (OptionalPart other : Lists.copyWithout(parts, partIndex)) {
           promotedOutputs = Outputs.concatenateOutputs(promotedOutputs, other.outputs());
           otherGroups = concatenateGroups(otherGroups, other.groups());

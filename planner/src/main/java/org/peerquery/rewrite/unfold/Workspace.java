@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.unfold;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -54,9 +55,9 @@ public final class Workspace {
     List<Goal> goals = new ArrayList<>();
     for (Goal goal : unfolding.goals()) {
       if (codeRules.codeTables().isEmpty()
-          || goal.required().atoms().stream().allMatch(codeRules::isCodeAtom)
-          || listAtoms(goal).noneMatch(codeRules::isCodeAtom)
-          || listAtoms(goal).anyMatch(Atom::isStoredOnly)) {
+          || !hasAtom(goal, codeRules::isCodeAtom)
+          || !Goals.hasAtom(goal.required(), atom -> !codeRules.isCodeAtom(atom))
+          || hasAtom(goal, Atom::isStoredOnly)) {
         goals.add(goal);
       } else {
         Unfolder.Unfolding replaced = unfoldGoal(canonicalizeGoal(goal), codeRules);
@@ -66,8 +67,8 @@ public final class Workspace {
     return new Unfolder.Unfolding(goals, unfolding.complete());
   }
 
-  private static Stream<Atom> listAtoms(Goal goal) {
-    return Goals.listParts(goal).stream().flatMap(part -> part.atoms().stream());
+  private static boolean hasAtom(Goal goal, Predicate<Atom> predicate) {
+    return Goals.hasPart(goal, part -> Goals.hasAtom(part, predicate));
   }
 
   /** Returns minimal goals of which none contains another. */
