@@ -15,6 +15,9 @@ import org.peerquery.model.Table;
  * keeps the filters of later mappings apart from each other.
  */
 final class AnchorChoice {
+  /** A branch with so many slots, such as a name in parts with its identifier, is no concern. */
+  private static final int SMALL_SLOT_COUNT = 3;
+
   private AnchorChoice() {}
 
   /** Returns {@code goal}, which has no anchor, with the best one if it can have any. */
@@ -37,18 +40,23 @@ final class AnchorChoice {
   }
 
   /**
-   * A row whose record key joins several branches comes first. Next is the one with slots in the
-   * most directions, of which its own columns are one, and then the largest table.
+   * The row with the fewest slots in its largest branch comes first, since a large factor is slow
+   * to unfold and no other query shares it. Next is one whose record key joins several branches,
+   * then the one with slots in the most directions, of which its own columns are one, and then the
+   * largest table.
    */
   private static int[] scoreAnchor(Goal anchored, Table table, Layout layout) {
     List<Integer> key = table.getRecordKey();
     int outputFactorCount = 0;
     int outputBranchCount = 0;
     int keyJoinCount = 0;
+    int maxSlotCount = SMALL_SLOT_COUNT;
     for (Goal factor : FactorSplitter.splitGoal(anchored, new BitSet())) {
-      boolean hasSlots = FactorOrder.orderColumns(factor).length > 0;
+      int slotCount = FactorOrder.orderColumns(factor).length;
+      boolean hasSlots = slotCount > 0;
       boolean isBranch =
           factor.required().getAtomArray().length + factor.getGroupArrays().length > 1;
+      maxSlotCount = Math.max(maxSlotCount, isBranch ? slotCount : 0);
       outputFactorCount += hasSlots ? 1 : 0;
       outputBranchCount += hasSlots && isBranch ? 1 : 0;
       Atom anchor = Objects.requireNonNull(Anchors.findAnchor(factor));
@@ -56,6 +64,7 @@ final class AnchorChoice {
           isBranch && key.size() == 1 && anchor.getVariable(key.getFirst()) != Atom.UNUSED ? 1 : 0;
     }
     return new int[] {
+      -maxSlotCount,
       keyJoinCount > 1 ? 1 : 0,
       Math.min(outputFactorCount, outputBranchCount + 1),
       measureTable(table, layout)
