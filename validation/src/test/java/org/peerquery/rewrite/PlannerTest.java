@@ -75,6 +75,25 @@ final class PlannerTest {
   }
 
   @Test
+  void codesOfAnotherPeersMappingSelectItsRules() {
+    addMapping("b", "a", "SELECT * FROM b.t");
+    addMapping("c", "b", "(x, y) SELECT x, 'letter' FROM c.t UNION SELECT y, 'map' FROM c.t");
+    addMapping("d", "b", "(x, y) SELECT x, 'book' FROM d.t");
+    GoalPlan plan = planGoal("SELECT x FROM t WHERE y IN ('book', 'map')");
+    assertThat(printGoals(plan, "c")).containsExactly("SELECT DISTINCT t1.y FROM t t1");
+    assertThat(printGoals(planGoal("SELECT x FROM t WHERE y = 'map'"), "d")).isEmpty();
+  }
+
+  @Test
+  void onlyRuleAddsItsColumnBesideThoseOfTheRelayedRule() {
+    addMapping("b", "a", "(x, y) SELECT x, NULL FROM b.t UNION SELECT x, 'b' FROM ONLY b.t");
+    addMapping("c", "b", "SELECT * FROM c.t");
+    GoalPlan plan = planGoal("SELECT x, y FROM t");
+    assertThat(printGoals(plan, "b")).containsExactly("SELECT DISTINCT t1.x, 'b' FROM t t1");
+    assertThat(printGoals(plan, "c")).containsExactly("SELECT DISTINCT t1.x, NULL FROM t t1");
+  }
+
+  @Test
   void cycleOfTemplatesThatCancelOnlyTogetherCloses() {
     addMapping("a", "b", "(x) SELECT 'http://x/' || x FROM a.t");
     addMapping("b", "c", "(x) SELECT 'https://' || PARSE_TEXT('http://{}', x, 1) FROM b.t");

@@ -1,14 +1,10 @@
 package org.peerquery.rewrite.factor;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;

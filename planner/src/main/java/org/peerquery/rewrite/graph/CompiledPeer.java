@@ -61,7 +61,8 @@ public final class CompiledPeer {
     factors = new FactorTable(extended, null, conversions);
     storedFactors = new FactorTable(extended, storedRules, conversions);
     storedTransition =
-        new Transition(factors, storedRules, getCodeRules(Set.of()), storedFactors, null, () -> null);
+        new Transition(
+            factors, storedRules, getCodeRules(Set.of()), storedFactors, null, () -> null);
   }
 
   public String getName() {

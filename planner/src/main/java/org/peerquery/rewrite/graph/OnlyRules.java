@@ -1,13 +1,12 @@
 package org.peerquery.rewrite.graph;
 
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.logic.Atom;
@@ -61,7 +60,8 @@ final class OnlyRules {
     }
   }
 
-  private void addOnlyRule(int index, List<KeyedRule> rules, List<List<CompiledRule>> compiledRules) {
+  private void addOnlyRule(
+      int index, List<KeyedRule> rules, List<List<CompiledRule>> compiledRules) {
     BitSet fewest = null;
     int closestIndex = -1;
     for (int other = 0; other < rules.size(); other++) {

@@ -1,9 +1,8 @@
 package org.peerquery.rewrite.unfold;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
