@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
@@ -24,8 +27,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.lint.MappingChecker;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Term;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Deadline;
@@ -37,6 +45,12 @@ import org.peerquery.model.Query;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.GoalFactorizer;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledGraphCache;
+import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.unfold.Workspace;
 import org.peerquery.sql.MappingHistory;
 import org.peerquery.sql.MappingHistory.Text;
 import org.peerquery.sql.MappingParser;
@@ -91,6 +105,52 @@ final class PlannerTest {
     GoalPlan plan = planGoal("SELECT x, y FROM t");
     assertThat(printGoals(plan, "b")).containsExactly("SELECT DISTINCT t1.x, 'b' FROM t t1");
     assertThat(printGoals(plan, "c")).containsExactly("SELECT DISTINCT t1.x, NULL FROM t t1");
+  }
+
+  @Test
+  void onlyRuleIsRedundantUnlessTheGoalReadsItsColumn() {
+    addMapping("b", "a", "(x, y) SELECT x, NULL FROM b.t UNION SELECT x, 'b' FROM ONLY b.t");
+    CompiledGraph graph = new CompiledGraphCache(_ -> {}).compileGraph(buildGraph());
+    assertThat(listRedundancies(graph, 0)).containsExactly(true, true);
+    assertThat(listRedundancies(graph, 1)).containsExactly(true, false);
+  }
+
+  /** Tells for each rule of the last edge whether a goal for one column of table t can skip it. */
+  private static List<Boolean> listRedundancies(CompiledGraph graph, int column) {
+    int[] variables = new int[column + 1];
+    Arrays.setAll(variables, index -> index == column ? 0 : Atom.UNUSED);
+    Conjunction required =
+        new Conjunction(
+            List.of(new Atom(0, variables, false)),
+            List.of(),
+            List.of(new Output(0, new Term.Variable(0))));
+    Factor factor =
+        GoalFactorizer.factorizeRoot(
+                new Goal(1, 1, required, List.of()),
+                new BitSet(),
+                graph.getPeer(0).getFactors(),
+                new Workspace())
+            .getFactors()[0];
+    Transition transition = Objects.requireNonNull(graph.getEdges().getLast().transition());
+    int firstIndex = (int) transition.getRuleIndexes(0);
+    return IntStream.range(0, transition.getAnchorRules(0).length)
+        .mapToObj(index -> transition.isRedundant(factor, firstIndex + index))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"n = 1; 1", "n IN (1, 2); 1", "n = 3; 2", "n IN (1, 3); 2"})
+  void codeListCoversAConstantThatTheFilterImplies(String filter, int goalCount) {
+    addMapping("b", "a", "SELECT * FROM b.t");
+    addMapping("c", "a", "SELECT * FROM c.t");
+    addMapping(
+        "d",
+        "b",
+        "(x, y) SELECT x, CASE n WHEN 1 THEN 'map' WHEN 2 THEN 'map' WHEN 3 THEN 'book' END FROM d.t");
+    addMapping("d", "c", "(x, y) SELECT x, 'map' FROM d.t WHERE " + filter);
+    assertThat(printGoals(planGoal("SELECT x, y FROM t"), "d")).hasSize(goalCount);
   }
 
   @Test
