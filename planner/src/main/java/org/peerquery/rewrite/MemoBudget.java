@@ -25,9 +25,6 @@ final class MemoBudget {
   private static final double REPLACEMENT_SHARE = 0.75;
   private static final double SUCCESSOR_SHARE = 1 - REPLACEMENT_SHARE;
 
-  /** Measuring the memos visits every peer, so it follows only every so many searches. */
-  private static final int SEARCHES_PER_MEASUREMENT = 8;
-
   private static final int RECENT_ROOT_COUNT = 4096;
   private static final long MAX_RECENT_CONSTANT_BYTES = 4096;
   private static final long WARM_UP_TIMEOUT_MILLIS = 120_000;
@@ -57,11 +54,8 @@ final class MemoBudget {
       recentRoots.set(
           Math.floorMod(searchNumber, RECENT_ROOT_COUNT), new RecentRoot(root, fingerprint));
     }
-    long memoBytes =
-        searchNumber % SEARCHES_PER_MEASUREMENT == 0
-            ? graph.measureMemoBytes()
-            : graph.getConversionBytes();
-    // The memos can pass both shares between two measurements.
+    long memoBytes = graph.measureMemoBytes();
+    // The memos can pass both shares in one search.
     if (memoBytes > WARM_UP_SHARE * maxBytes && successor.get() == null) {
       searches.offerBackgroundSearch(() -> warmUpSuccessor(graph));
     }
