@@ -113,6 +113,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/network/resume:
+    post:
+      summary: Lets a running majority of the voters go on without the members that are down, and lists those `voters`. Only a voter may ask. It assumes that no voter has an old disk.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/network/status:
     get:
       summary: Reports the live role holders, each member's last contact, release and contact address, the broken and suspended mappings, and warnings. It needs no majority of the voters.

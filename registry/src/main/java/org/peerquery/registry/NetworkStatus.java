@@ -83,9 +83,17 @@ public record NetworkStatus(List<MemberStatus> members) {
   public List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
     if (2 * countLiveHolders(Role.VOTER) <= countHolders(Role.VOTER)) {
+      long runningCount =
+          members.stream()
+              .filter(status -> status.member.hasRole(Role.VOTER) && status.liveness == Liveness.UP)
+              .count();
       warnings.add(
           "%d of %d voters are live, which is no majority, so queries and changes fail; start the others"
-              .formatted(countLiveHolders(Role.VOTER), countHolders(Role.VOTER)));
+                  .formatted(countLiveHolders(Role.VOTER), countHolders(Role.VOTER))
+              + (2 * runningCount > countHolders(Role.VOTER)
+                  ? ". %d run, so if the absent members are lost, run 'peerquery peer resume' at a voter"
+                      .formatted(runningCount)
+                  : ""));
     }
     Optional.ofNullable(findVoterShortage(members.stream().map(MemberStatus::member).toList()))
         .ifPresent(warnings::add);

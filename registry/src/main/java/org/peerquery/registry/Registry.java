@@ -138,6 +138,12 @@ public interface Registry extends GraphSource, ManifestRegistry {
   /** Saves the roles that this member volunteers for, and its contact address. */
   CompletableFuture<SavedChange> publishOffer(Offer offer, Deadline deadline);
 
+  /**
+   * Lets a running majority of the voters go on without the members that are down, on the
+   * assumption that none has an old disk. Only a voter may. Returns the voters that go on.
+   */
+  CompletableFuture<List<String>> resumeVoters(Deadline deadline);
+
   /** Asks all voters for the members' health. It succeeds even if none answers. */
   CompletableFuture<NetworkStatus> readNetworkStatus();
 

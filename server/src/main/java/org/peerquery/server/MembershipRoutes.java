@@ -54,6 +54,16 @@ final class MembershipRoutes {
             registry
                 .revokeInvitation(call.getPathParameter("id"), call.createChangeDeadline())
                 .thenApply(GraphRoutes::encodeChange));
+    routes.addRoute(
+        "POST",
+        "/v1/network/resume",
+        Access.ADMIN,
+        call ->
+            registry
+                .resumeVoters(call.createChangeDeadline())
+                .thenApply(
+                    voters ->
+                        ApiResponse.ofFields(200, json -> writeStrings(json, "voters", voters))));
     routes.addRoute("PUT", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, true));
     routes.addRoute("DELETE", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, false));
     routes.addRoute(

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       PeerRemoveCommand.class,
       PeerRoleCommand.class,
       PeerReplaceVoterCommand.class,
+      PeerResumeCommand.class,
       PeerRecoverCommand.class,
       PeerCreateCommand.class,
       PeerRunCommand.class,

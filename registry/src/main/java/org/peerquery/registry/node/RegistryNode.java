@@ -459,6 +459,12 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<String>> resumeVoters(Deadline deadline) {
+    return Tasks.submitTask(
+        requestPool, () -> new VoterResumer(transport, directory).resumeVoters(deadline));
+  }
+
+  @Override
   public CompletableFuture<NetworkStatus> readNetworkStatus() {
     return survey.startRead(requestPool);
   }

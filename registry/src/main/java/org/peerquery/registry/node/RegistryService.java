@@ -121,6 +121,12 @@ final class RegistryService implements AutoCloseable {
         Protocol.REPLICA_STATUS, request -> getVoter().handleReplicaStatus(request));
     transport.registerRequestHandler(
         Protocol.LOG_RANGE, request -> getVoter().handleLogRange(request));
+    transport.registerRequestHandler(
+        Protocol.RESUME,
+        request -> {
+          VoterResumer.checkVoter(directory, request.sender());
+          return getVoter().resumeVoter(request.sender());
+        });
     // The leader authenticates the sender of a change against the state that it validates it on.
     transport.registerJoinHandler(Protocol.CHANGE, this::handleChange);
     transport.registerJoinHandler(

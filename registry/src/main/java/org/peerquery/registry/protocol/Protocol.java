@@ -62,6 +62,11 @@ public final class Protocol {
   /** Any member tells a refused process whether the voters confirm its removal. */
   public static final MessageType REMOVAL = new MessageType(39, "registry_removal", true);
 
+  /**
+   * A voter asks another to go on without the members that are down, and it answers once it does.
+   */
+  public static final MessageType RESUME = new MessageType(45, "registry_resume", true);
+
   // Code 40 is reserved: released peers send it as registry_revocation_page.
 
   /** The longest time for which a {@link #WATCH} request is held. */

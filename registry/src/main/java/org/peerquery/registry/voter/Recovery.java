@@ -99,11 +99,12 @@ final class Recovery {
     if (isLogComplete && !rule.hasRunningLeader()) {
       return loadLog(rule, rule.chooseLocalSource());
     }
-    String source = rule.chooseComparedSource();
+    boolean isResuming = marks.isResuming() && !rule.hasRunningLeader();
+    String source = isResuming ? rule.chooseResumedSource() : rule.chooseComparedSource();
     if (rule.hasRunningLeader()) {
       return loadLog(rule, source);
     }
-    if (reading.hasWitnesses() && !hasWaited) {
+    if (reading.hasWitnesses() && !hasWaited && !isResuming) {
       throw StartRule.createWaitError("it waits up to " + GRACE_MILLIS + " ms for its witnesses");
     }
     LogImage image = loadLog(rule, source);

@@ -9,6 +9,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.LogPosition;
+import org.peerquery.registry.witness.MarkRegister;
 
 /**
  * Decides whose log a voter may start from, given the {@code statuses} of itself and of the voters
@@ -50,7 +51,10 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
       throw createWaitError(
           "it needs "
               + absentVoters
-              + " to rule out an old disk; start them, or see 'peerquery peer recover --help'");
+              + " to rule out an old disk; start them"
+              + (configuration.isMajorityIn(selectVoters(ReplicaStatus::intact))
+                  ? MarkRegister.RESUME_ADVICE
+                  : ", or see 'peerquery peer recover --help'"));
     }
     if (configuration.isMajorityIn(emptyVoters)) {
       throw createWaitError(
@@ -58,6 +62,25 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
               + " lost their logs and are a majority, so saved changes may be missing; see 'peerquery peer recover --help'");
     }
     return checkSource(source);
+  }
+
+  /**
+   * Chooses for a voter whose administrator vouches for the disks, so that its own log stands in
+   * for its mark. A majority must have intact logs, which can still expose an old one.
+   */
+  String chooseResumedSource() {
+    ReplicaStatus local = getStatus(localName);
+    String source =
+        new StartRule(localName, statuses, markPosition.selectHigher(local.highestPosition()))
+            .chooseWitnessedSource();
+    List<String> intactVoters = selectVoters(ReplicaStatus::intact);
+    if (!local.intact() || !getStatus(source).configuration().isMajorityIn(intactVoters)) {
+      throw createWaitError(
+          "only "
+              + intactVoters
+              + " answer with an intact log; start the other voters, or see 'peerquery peer recover --help'");
+    }
+    return source;
   }
 
   /** Chooses for a voter that has held its whole log in memory since its last recovery. */

@@ -10,9 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
@@ -38,6 +43,11 @@ import org.slf4j.LoggerFactory;
  * journal/voter-recovery.md.
  */
 public final class MarkRegister {
+  /** Ends the advice to start absent members. */
+  public static final String RESUME_ADVICE =
+      ", or if they are lost, run 'peerquery peer resume' at a voter";
+
+  private static final long RESUMPTION_TIMEOUT_MILLIS = 25_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkRegister.class);
 
   private final Path policyFile;
@@ -54,6 +64,15 @@ public final class MarkRegister {
   private boolean isStored;
 
   private boolean isOpen;
+
+  /** A start does not rely on the reserves, since the fence of a recovery does not cover them. */
+  private volatile boolean hasOpened;
+
+  /** Whether witnesses have been missed since {@link #takeRefreshRequest}. */
+  private final AtomicBoolean needsRefresh = new AtomicBoolean();
+
+  private final AtomicReference<CompletableFuture<Boolean>> resumption =
+      new AtomicReference<>(CompletableFuture.completedFuture(true));
 
   /** {@code positionListener} receives the position of the marks that members return. */
   public MarkRegister(
@@ -86,6 +105,7 @@ public final class MarkRegister {
     Set<String> askedMembers = new HashSet<>();
     Set<String> nextMembers = new HashSet<>(createSelector().listCandidates());
     nextMembers.addAll(merged.policy().listHolders());
+    nextMembers.addAll(merged.policy().listReserves());
     while (askedMembers.addAll(nextMembers)) {
       for (var reply : client.readMarks(nextMembers).entrySet()) {
         seenVersions.put(
@@ -94,6 +114,7 @@ public final class MarkRegister {
         merged = merged.mergeMark(signer.verifyMark(reply.getValue().getMark()));
       }
       nextMembers = new HashSet<>(merged.policy().listHolders());
+      nextMembers.addAll(merged.policy().listReserves());
       nextMembers.removeAll(askedMembers);
     }
     positionListener.accept(merged.position());
@@ -116,18 +137,20 @@ public final class MarkRegister {
       WitnessPolicy policy = merged.policy();
       Predicate<Set<String>> isQuorum =
           names -> policy.groups().stream().allMatch(group -> group.intersectsEachWrite(names));
-      Map<String, WitnessProto.MarkReply> replies =
-          client.readMarks(policy.listHolders(), isQuorum);
+      Map<String, WitnessProto.MarkReply> replies = client.readMarks(policy, isQuorum);
       for (WitnessProto.MarkReply reply : replies.values()) {
         merged = merged.mergeMark(signer.verifyMark(reply.getMark()));
       }
       positionListener.accept(merged.position());
       if (!isQuorum.test(replies.keySet())) {
+        needsRefresh.set(true);
         Set<String> missing = new TreeSet<>(policy.listHolders());
         missing.removeAll(replies.keySet());
         throw new PeerQueryException(
             ErrorCode.UNAVAILABLE,
-            "too few of its witnesses answer to rule out a revert; start " + missing);
+            "too few of its witnesses answer to rule out a revert; start "
+                + missing
+                + RESUME_ADVICE);
       }
       askedPolicy = policy;
     }
@@ -145,6 +168,28 @@ public final class MarkRegister {
       storeMark(mark.advanceEpoch(2, mark.policy().groups()));
     }
     isOpen = true;
+    hasOpened = true;
+  }
+
+  /**
+   * Gives up the holders that do not answer, on an administrator's word that no disk is old. Until
+   * the voter has chosen other witnesses, a write needs only a majority of the voters. It does not
+   * block, and the result is false if that choice does not succeed in time.
+   */
+  public CompletableFuture<Boolean> startResumption() {
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    return resumption
+        .updateAndGet(running -> running.isDone() ? started : running)
+        .completeOnTimeout(false, RESUMPTION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public boolean isResuming() {
+    return !resumption.get().isDone();
+  }
+
+  /** Returns whether a write or a check has lacked witnesses since the last call. */
+  boolean takeRefreshRequest() {
+    return needsRefresh.getAndSet(false);
   }
 
   /** Stops {@link #refreshWitnesses} until the next {@link #openRegister}. */
@@ -167,6 +212,18 @@ public final class MarkRegister {
    * @return whether the voter has the witnesses that it would choose if all members ran
    */
   public boolean refreshWitnesses() throws IOException {
+    CompletableFuture<Boolean> pending = resumption.get();
+    boolean hasBestGroup = chooseWitnesses(!pending.isDone());
+    synchronized (this) {
+      if (isOpen) {
+        pending.complete(true);
+      }
+    }
+    return hasBestGroup;
+  }
+
+  /** {@code isForced} prefers no witnesses to keeping a group that may lack its quorum. */
+  private boolean chooseWitnesses(boolean isForced) throws IOException {
     WitnessSelector selector = createSelector();
     if (!supportsWitnesses(selector.directory())) {
       return changeGroup(WitnessGroup.NONE);
@@ -179,7 +236,11 @@ public final class MarkRegister {
     Set<String> runningMembers = replies.keySet();
     WitnessGroup group = selector.selectGroup(runningMembers);
     if (!group.hasWitnessQuorum(runningMembers) || !group.hasVoterMajority(runningMembers)) {
-      resendMark();
+      if (isForced) {
+        changeGroup(WitnessGroup.NONE);
+      } else {
+        resendMark();
+      }
       return false;
     }
     return changeGroup(selector.completeGroup(group))
@@ -193,7 +254,9 @@ public final class MarkRegister {
   private void replaceDepartedWitnesses() {
     WitnessSelector selector = createSelector();
     List<String> witnesses =
-        mark.policy().groups().stream().flatMap(group -> group.witnesses().stream()).toList();
+        mark.policy().groups().stream()
+            .flatMap(group -> Stream.concat(group.witnesses().stream(), group.reserves().stream()))
+            .toList();
     if (!isOpen
         || selector.directory().members().stream()
             .map(Member::name)
@@ -240,8 +303,16 @@ public final class MarkRegister {
   private void storeMark(Mark nextMark, Predicate<Set<String>> condition) {
     mark = nextMark;
     isStored = false;
-    client.writeMark(nextMark, condition);
+    if (!client.writeMark(nextMark, condition, this::hasFallbackQuorum)) {
+      needsRefresh.set(true);
+    }
     isStored = true;
+  }
+
+  private boolean hasFallbackQuorum(WitnessGroup group, Set<String> holders) {
+    return group.hasFallbackQuorum(holders)
+        || (hasOpened && group.hasReserveQuorum(holders))
+        || (isResuming() && group.hasVoterMajority(holders));
   }
 
   private Mark readPolicyFile() throws IOException {

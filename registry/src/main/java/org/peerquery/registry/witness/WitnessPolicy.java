@@ -34,6 +34,11 @@ record WitnessPolicy(long incarnation, long epoch, Set<WitnessGroup> groups) {
     return new WitnessPolicy(incarnation, epoch, union);
   }
 
+  Set<String> listReserves() {
+    return groups.stream().flatMap(group -> group.reserves().stream()).collect(Collectors.toSet());
+  }
+
+  /** Lists the witnesses and the voters, which get each mark. */
   Set<String> listHolders() {
     return groups.stream().flatMap(WitnessGroup::streamHolders).collect(Collectors.toSet());
   }

@@ -11,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refreshes a voter's witnesses after each change of the members, and at least once a minute, until
- * its thread is interrupted. It also reads the voter's mark when that loses its leader, which would
- * otherwise have exposed a log that was reverted with the process.
+ * Refreshes a voter's witnesses after each change of the members, after some were missed, and at
+ * least once a minute, until its thread is interrupted. It also reads the voter's mark when that
+ * loses its leader, which would otherwise have exposed a log that was reverted with the process.
  */
 public record WitnessRefresher(
     MarkRegister marks,
@@ -23,6 +23,7 @@ public record WitnessRefresher(
     implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessRefresher.class);
   private static final long MIN_INTERVAL_MILLIS = 500;
+  private static final long MIN_REQUEST_INTERVAL_MILLIS = 10_000;
   private static final long MAX_INTERVAL_MILLIS = 60_000;
 
   @Override
@@ -30,6 +31,7 @@ public record WitnessRefresher(
     long directoryVersion = 0;
     long intervalMillis = 0;
     Deadline nextRefresh = Deadline.afterMillis(0);
+    Deadline requestPause = Deadline.afterMillis(0);
     boolean hadLeader = false;
     while (!Thread.currentThread().isInterrupted()) {
       boolean knowsLeader = hasLeader.getAsBoolean();
@@ -40,6 +42,10 @@ public record WitnessRefresher(
       if (!isRunning.getAsBoolean() || directoryVersion != directories.get().version()) {
         directoryVersion = directories.get().version();
         intervalMillis = MIN_INTERVAL_MILLIS;
+        nextRefresh.cancel();
+      }
+      if (marks.isResuming() || (marks.takeRefreshRequest() && requestPause.isExpired())) {
+        requestPause = Deadline.afterMillis(MIN_REQUEST_INTERVAL_MILLIS);
         nextRefresh.cancel();
       }
       if (nextRefresh.isExpired() && isRunning.getAsBoolean()) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
 
 /** Chooses the witnesses of {@code voter} among the members of {@code directory}. */
@@ -23,12 +24,17 @@ record WitnessSelector(Directory directory, String voter) {
 
   /** Returns the best group among {@code runningMembers}, which has too few if they are. */
   WitnessGroup selectGroup(Collection<String> runningMembers) {
+    List<String> running = listCandidates().stream().filter(runningMembers::contains).toList();
+    List<String> voters = listOtherVoters();
+    // Release 0 would ignore the reserves of its marks, and so miss the writes that rely on them.
+    boolean hasReserves = Releases.getMinimum(directory.members()) >= 1;
     return new WitnessGroup(
-        listCandidates().stream()
-            .filter(runningMembers::contains)
-            .limit(WitnessGroup.WITNESS_COUNT)
-            .toList(),
-        listOtherVoters());
+        running.stream().limit(WitnessGroup.WITNESS_COUNT).toList(),
+        voters,
+        running.stream()
+            .skip(WitnessGroup.WITNESS_COUNT)
+            .filter(name -> hasReserves && !voters.contains(name))
+            .toList());
   }
 
   /** Returns {@code group} filled up to nine witnesses with stopped candidates. */
@@ -38,7 +44,8 @@ record WitnessSelector(Directory directory, String voter) {
             .distinct()
             .limit(WitnessGroup.WITNESS_COUNT)
             .toList(),
-        group.voters());
+        group.voters(),
+        group.reserves());
   }
 
   private List<String> listOtherVoters() {

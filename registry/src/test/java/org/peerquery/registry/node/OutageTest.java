@@ -121,6 +121,24 @@ class OutageTest {
   }
 
   @Test
+  void fourVotersResumeOnCommandAndRepairOneOldDisk() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a b c d e", "")) {
+      network.backUpState("a");
+      network.startNodes("a b c d e").stopNodes("d e");
+      long version = network.putEdit("b", "a", 0);
+      network.stopNodes("a b c");
+      network.restoreState("a");
+      network.startNodes("a d");
+      assertFails(network.getNode("a").resumeVoters(createDeadline()), ErrorCode.UNAVAILABLE);
+
+      network.startNodes("b e").awaitOutage("a", "run 'peerquery peer resume'");
+      assertThat(network.getNode("a").resumeVoters(createDeadline()).join()).hasSize(4);
+      assertThat(network.awaitConfirmation("a")).isEqualTo(version);
+      assertThat(network.putEdit("b", "a", 1)).isGreaterThan(version);
+    }
+  }
+
+  @Test
   void voterOfBareMajorityResumesAfterFailedWrite() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {

@@ -215,11 +215,20 @@ public final class RegistryNetwork implements AutoCloseable {
 
   /** Returns the witnesses that {@code voter} has saved. */
   List<String> listWitnesses(String voter) {
+    return readGroups(voter).stream().flatMap(group -> group.getWitnessesList().stream()).toList();
+  }
+
+  void awaitReserves(String voter, int count) {
+    waitUntil(
+        voter + " has its reserves",
+        () -> readGroups(voter).stream().anyMatch(group -> group.getReservesCount() == count));
+  }
+
+  private List<WitnessProto.WitnessGroup> readGroups(String voter) {
     try {
       return RecordFile.readRecords(resolveLog(voter).resolveSibling("witnesses")).stream()
           .map(record -> parseMessage(WitnessProto.SignedMark.parser(), record).getMark())
           .flatMap(mark -> parseMessage(WitnessProto.Mark.parser(), mark).getGroupsList().stream())
-          .flatMap(group -> group.getWitnessesList().stream())
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

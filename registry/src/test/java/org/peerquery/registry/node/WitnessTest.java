@@ -3,6 +3,7 @@ package org.peerquery.registry.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.registry.node.RegistryNetwork.assertFails;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 
 import java.io.File;
@@ -11,11 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.transport.Role;
 
 /** Faults in a network of 16 members, whose five voters have witnesses. */
@@ -168,6 +173,52 @@ class WitnessTest {
 
   private long readDirectoryVersion(String member) throws IOException {
     return MemberDirectory.loadDirectory(network.resolveState(member)).getVersion();
+  }
+
+  /** Stops two voters and {@code count} witnesses of a, and returns those witnesses. */
+  private String loseSite(int count) throws IOException {
+    waitUntil(
+        "all witnesses are ordinary members",
+        () ->
+            VOTERS.stream()
+                .allMatch(voter -> Collections.disjoint(network.listWitnesses(voter), VOTERS)));
+    network.awaitReserves("a", 2);
+    String lost =
+        network.listWitnesses("a").stream()
+            .filter(name -> name.startsWith("m"))
+            .limit(count)
+            .collect(Collectors.joining(" "));
+    network.stopNodes("d e " + lost);
+    return lost;
+  }
+
+  @Test
+  void changeThatReliedOnTheReservesExposesAnOldDisk() throws IOException {
+    network.awaitReserves("a", 2);
+    network.stopNodes("a");
+    network.backUpState("a");
+    network.startNodes("a").awaitVersion("a", network.putEdit("a", "jena", 0));
+    String lost = loseSite(4);
+    long version = network.putEdit("a", "jena", 1);
+    network.stopNodes("a b c jena");
+    network.restoreState("a");
+    network.startNodes("jena a d e " + lost).awaitOutage("jena", "its log once reached");
+    assertThat(network.startNodes("b").awaitConfirmation("jena")).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void resumedMajorityKeepsItsChangesWithoutMostWitnesses(int lostCount) throws IOException {
+    long version = network.putEdit("a", "jena", 0);
+    loseSite(lostCount);
+    network.stopNodes("a");
+    network.startNodes("a").awaitOutage("jena", "peer resume");
+    assertFails(network.getNode("jena").resumeVoters(createDeadline()), ErrorCode.FORBIDDEN);
+
+    assertThat(network.getNode("b").resumeVoters(createDeadline()).join())
+        .containsExactly("a", "b", "c");
+    assertThat(network.awaitConfirmation("jena")).isEqualTo(version);
+    assertThat(network.putEdit("a", "jena", 1)).isGreaterThan(version);
   }
 
   @Test

@@ -60,7 +60,7 @@ class MarkTest {
 
   @Test
   void policiesOfOneEpochMergeTheirGroups() {
-    WitnessGroup group = new WitnessGroup(List.of("b"), List.of());
+    WitnessGroup group = new WitnessGroup(List.of("b"), List.of(), List.of());
     Mark joint =
         Mark.NONE
             .advanceEpoch(1, Set.of(group))
@@ -75,7 +75,7 @@ class MarkTest {
     for (int otherVoterCount = 2; otherVoterCount < 9; otherVoterCount++) {
       List<String> voters =
           IntStream.range(0, otherVoterCount).mapToObj(index -> "v" + index).toList();
-      WitnessGroup group = new WitnessGroup(witnesses, voters);
+      WitnessGroup group = new WitnessGroup(witnesses, voters, List.of());
       for (int writeCount = 0; writeCount <= otherVoterCount; writeCount++) {
         List<String> unwritten = new ArrayList<>(voters.subList(writeCount, otherVoterCount));
         assertThat(group.hasVoterQuorum(voters.subList(0, writeCount)))
@@ -89,7 +89,7 @@ class MarkTest {
   void everyReadIncludesTwoHoldersOfWriteWithoutWitnessQuorum() {
     List<String> voters = List.of("b", "c", "d", "e");
     List<String> witnesses = List.of("b", "c", "w1", "w2", "w3", "w4", "w5", "w6", "w7");
-    WitnessGroup group = new WitnessGroup(witnesses, voters);
+    WitnessGroup group = new WitnessGroup(witnesses, voters, List.of());
     List<String> members = group.streamHolders().distinct().toList();
     IntFunction<List<String>> selectMembers =
         mask ->
