@@ -22,6 +22,9 @@ with each start, one for the second old disk. It must share one with each check 
 The odds are computed for two lost voters and independent losses in a large network. So the gain costs something: with half of the members lost, queries stop more often, until the command below.
 Fewer than four witnesses cannot work unaided, since six others may hold a later mark. Spreading witnesses over named sites would improve the odds, and was not built.
 
+A write at four witnesses makes a start with exactly six depend on the reserves. That was first built for all sizes, and `RegrantedVoterTest` then failed to start a voter whose three reserves were down.
+With under twelve reserves, a write therefore needs five witnesses, and starts are as before.
+
 The reserves are named in the mark, so the joint change of groups introduces them, once all voters run release 1. They get no request while six witnesses answer within 50 ms.
 A voter that misses witnesses now looks for others at once, at most every 10 s. The first write of a process does not use the reserves, because the fence of `peer recover` covers only witnesses.
 

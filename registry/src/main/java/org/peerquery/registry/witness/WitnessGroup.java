@@ -11,12 +11,17 @@ import org.peerquery.proto.WitnessProto;
  *
  * <p>Six witnesses share three with any other six, so a read finds a mark although two of them have
  * old disks. If too few witnesses answer, a write can rely on the voters instead, of which every
- * read includes one. With a bare majority of the voters, it relies on four witnesses and a majority
- * of the reserves. See journal/site-loss.md.
+ * read includes one. With a bare majority of the voters, it relies on four or five witnesses and a
+ * majority of the reserves. See journal/site-loss.md.
  */
 record WitnessGroup(List<String> witnesses, List<String> voters, List<String> reserves) {
   static final int WITNESS_COUNT = 9;
   static final int WITNESS_QUORUM = 6;
+
+  /**
+   * Half of fewer reserves are too often down, so a start with six witnesses needs none of those.
+   */
+  private static final int MIN_START_RESERVE_COUNT = 12;
 
   /** The group of a voter without witnesses. Every write to it succeeds, and no read does. */
   static final WitnessGroup NONE = new WitnessGroup(List.of(), List.of(), List.of());
@@ -68,15 +73,15 @@ record WitnessGroup(List<String> witnesses, List<String> voters, List<String> re
     return hasVoterQuorum(holders)
         && (countNames(voters, holders) > voters.size() - getVoterReadCount() + 1
             || holders.containsAll(voters)
-            || intersectsEachWitnessQuorum(holders));
+            || countOrdinaryWitnesses(holders) > WITNESS_COUNT - WITNESS_QUORUM);
   }
 
   /**
    * Returns whether a write counts that only a bare majority of the voters has stored. Every read
-   * includes one of its witnesses and one more of its {@code holders}.
+   * includes two of its {@code holders}.
    */
   boolean hasReserveQuorum(Collection<String> holders) {
-    return intersectsEachWitnessQuorum(holders)
+    return countOrdinaryWitnesses(holders) >= getReserveWitnessCount()
         && hasVoterMajority(holders)
         && 2 * countNames(reserves, holders) > reserves.size();
   }
@@ -84,7 +89,7 @@ record WitnessGroup(List<String> witnesses, List<String> voters, List<String> re
   boolean hasReadQuorum(Collection<String> members, Collection<String> replicas) {
     return hasWitnessQuorum(members)
         && hasVoterMajority(replicas)
-        && (countNames(witnesses, members) > WITNESS_QUORUM || intersectsEachReserveWrite(members));
+        && countSharedReserveHolders(members) >= 2;
   }
 
   /** Returns whether {@code names} include a holder of each stored mark, unless its disk is old. */
@@ -92,18 +97,23 @@ record WitnessGroup(List<String> witnesses, List<String> voters, List<String> re
     return equals(NONE)
         || (countNames(witnesses, names) > witnesses.size() - WITNESS_QUORUM
             && hasVoterMajority(names)
-            && (hasWitnessQuorum(names) || intersectsEachReserveWrite(names)));
+            && countSharedReserveHolders(names) >= 1);
   }
 
   /** Leaves out the witnesses that are voters, which a read would count twice. */
-  private boolean intersectsEachWitnessQuorum(Collection<String> names) {
-    return countNames(witnesses.stream().filter(name -> !voters.contains(name)).toList(), names)
-        > WITNESS_COUNT - WITNESS_QUORUM;
+  private long countOrdinaryWitnesses(Collection<String> names) {
+    return countNames(witnesses.stream().filter(name -> !voters.contains(name)).toList(), names);
   }
 
-  /** Looks only at the voters and the reserves among {@code names}. */
-  private boolean intersectsEachReserveWrite(Collection<String> names) {
-    return hasVoterQuorum(names) || 2 * countNames(reserves, names) >= reserves.size();
+  /** Returns the witnesses that a write needs beside the reserves. */
+  private int getReserveWitnessCount() {
+    return WITNESS_COUNT - WITNESS_QUORUM + (reserves.size() >= MIN_START_RESERVE_COUNT ? 1 : 2);
+  }
+
+  /** Returns a lower bound on the members of {@code names} in any {@link #hasReserveQuorum}. */
+  private long countSharedReserveHolders(Collection<String> names) {
+    return Math.max(0, countNames(witnesses, names) + getReserveWitnessCount() - WITNESS_COUNT)
+        + (hasVoterQuorum(names) || 2 * countNames(reserves, names) >= reserves.size() ? 1 : 0);
   }
 
   /** Returns how many of {@code voters} complete a majority with the owner of the marks. */

@@ -19,7 +19,10 @@ class ReserveQuorumTest {
   private record Counts(int witnessCount, int voterCount, int reserveCount) {}
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "2, 2", "3, 3", "4, 0", "4, 1", "4, 2", "4, 23", "5, 22", "6, 4", "8, 23"})
+  @CsvSource({
+    "2, 1", "2, 2", "3, 3", "4, 0", "4, 1", "4, 2", "4, 11", "4, 12", "4, 23", "2, 12", "5, 22",
+    "6, 4", "8, 23"
+  })
   void eachQuorumIntersectsEachWrite(int otherVoterCount, int reserveCount) {
     WitnessGroup group =
         new WitnessGroup(
