@@ -51,3 +51,5 @@ A saved list of lost members was rejected: saving is what fails, and nobody shou
   That model is not part of this repository, and has no changes of witnesses or voters.
 
 - `WitnessTest` saves a change with four lost witnesses, restores the voter's disk, and starts it with the lost side, which refuses. `SiteLossTest` uses 15 processes.
+- One run with 36 generated members lost two voters and ten others, which left a voter five witnesses. The next edit took 1.4 s, all twelve were expelled without the command,
+  and answers were then complete. No query failed, and none of 196 answers was wrong. A write at only four witnesses is covered by the enumeration alone.
