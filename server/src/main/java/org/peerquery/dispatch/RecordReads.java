@@ -1,5 +1,8 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.storage.summary.SemiJoinScreen;
+import org.peerquery.storage.summary.SemiJoin;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -123,16 +126,18 @@ final class RecordReads {
     }
   }
 
-  /** A fetch whose records were not cached. */
-  private record Miss(
-      Read read, int fetchIndex, @Nullable Key key, RecordRequest request, Target target) {}
+/** A fetch whose records were not cached. */
+private record Miss(Read read, int fetchIndex, @Nullable Key key, RecordRequest request, Map<SemiJoin, Integer> missingFilters) {}
+
+private record Fetch(Miss miss, Target target) {}
 
   private final Dispatch dispatch;
   private final MemberReads members;
   private final RecordCache cache;
   private final ResultCollector collector;
   private final List<Read> incompleteReads = new ArrayList<>();
-  private int rowLimit;
+  private final List<Fetch> fetchesToSend = new ArrayList<>();
+private int rowLimit;
   private long replyBytes;
 
   RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache) {
@@ -161,9 +166,9 @@ final class RecordReads {
     Read read = new Read(member, plan, fetches, state);
     for (int index = 0; index < fetches.size(); index++) {
       Key key = read.createKey(index);
-      read.offerEntry(index, key == null ? null : cache.findEntry(key));
-    }
-    if (read.missingCount > 0) {
+if (!read.offerEntry(index, key == null ? null : cache.findEntry(key))) { screenMiss(read, index, key); }
+}
+if (read.missingCount > 0) {
       incompleteReads.add(read);
       return true;
     }
@@ -190,33 +195,27 @@ final class RecordReads {
         subqueryListener.accept(read.member);
         continue;
       }
-      for (int index = 0; index < read.fetches.size(); index++) {
-        if (read.recordSets[index] == null) {
-          read.misses.add(createMiss(read, index));
-        }
-      }
-    }
-  }
+      read.misses.forEach(miss -> fetchesToSend.add(new Fetch(miss, createTarget(miss))));
+}
+}
 
-  /** Returns the fetches to send, without those that another query has sent. On the event loop. */
+/** Returns the fetches to send, without those that another query has sent. On the event loop. */
   List<MemberRequest> startFetches() {
     List<MemberRequest> requests = new ArrayList<>();
     Map<Key, List<Consumer<@Nullable Entry>>> running = cache.getFetchWaiters();
     // The others must not wait for a silent member as long as such a query does.
     boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
-    for (Read read : incompleteReads) {
-      for (Miss miss : read.misses) {
-        Key key = miss.key;
-        List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
-        if (waiters != null) {
-          dispatch.counters().sharedFetches.increment();
-          waiters.add(entry -> handleSharedEntry(miss, entry));
-        } else {
-          requests.add(createRequest(miss, key != null && mayShare ? shareFetch(key) : _ -> {}));
-        }
-      }
-    }
-    return requests;
+    for (Fetch fetch : fetchesToSend) {
+Key key = fetch.miss.key;
+List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
+if (waiters != null) {
+dispatch.counters().sharedFetches.increment();
+waiters.add(entry -> handleSharedEntry(fetch, entry));
+} else {
+requests.add(createRequest(fetch, key != null && mayShare ? shareFetch(key) : _ -> {}));
+}
+}
+return requests;
   }
 
   private RecordCache.@Nullable State findState(MemberRead member) {
@@ -230,17 +229,28 @@ final class RecordReads {
         : null;
   }
 
-  private Miss createMiss(Read read, int fetchIndex) {
-    RecordRequest request = read.fetches.get(fetchIndex).createRequest();
-    Selection selection = new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true);
-    return new Miss(
-        read,
-        fetchIndex,
-        read.createKey(fetchIndex),
-        request,
-        dispatch.createTarget(
-            read.member, request.getSubquery(), SelectionCodec.encodeSelection(selection)));
-  }
+/** Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty. */
+private void screenMiss(Read read, int fetchIndex, @Nullable Key key) {
+RecordRequest request = read.fetches.get(fetchIndex).createRequest();
+Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
+DataSummary summary = read.member.summary();
+if (read.member.manifest() == null || summary == null
+  || !new SemiJoinScreen(dispatch.screen(), request.getFilters(), summary, miss.missingFilters).excludesSubquery(request.getSubquery())) {
+read.misses.add(miss);
+return;
+}
+Entry empty = new Entry(request.readRecords(List.of()), 0, encodeSelection(request).length);
+if (key != null) { cache.putEntry(key, empty); }
+read.offerEntry(fetchIndex, empty);
+}
+
+private Target createTarget(Miss miss) {
+return dispatch.createTarget(miss.read.member, miss.request.getSubquery(), encodeSelection(miss.request));
+}
+
+private byte[] encodeSelection(RecordRequest request) {
+return SelectionCodec.encodeSelection(new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true));
+}
 
   /** Returns the action that passes an outcome to the waiters. The dispatch's end passes null. */
   private Consumer<@Nullable Entry> shareFetch(Key key) {
@@ -259,13 +269,10 @@ final class RecordReads {
     return publisher;
   }
 
-  private MemberRequest createRequest(Miss miss, Consumer<@Nullable Entry> publisher) {
+  private MemberRequest createRequest(Fetch fetch, Consumer<@Nullable Entry> publisher) {
     dispatch.counters().fetches.increment();
     return new MemberRequest(
-        miss.read.member,
-        miss.target,
-        this::decodeReply,
-        result -> publisher.accept(handleReply(miss, result)));
+        fetch.miss.read.member, fetch.target, this::decodeReply, result -> publisher.accept(handleReply(fetch, result)));
   }
 
   private SubqueryResult decodeReply(byte[] encodedResult) {
@@ -278,7 +285,7 @@ final class RecordReads {
   }
 
   /** Returns the entry for the cache, or null if {@code result} says nothing about its state. */
-  private @Nullable Entry handleReply(Miss miss, SubqueryResult result) {
+  private @Nullable Entry handleReply(Fetch fetch, SubqueryResult result) { Miss miss = fetch.miss;
     Read read = miss.read;
     UnreachedReason failure = result.failure();
     // A fetch can read a column that the member refuses, and that its subquery does not need.
@@ -300,13 +307,14 @@ final class RecordReads {
       }
       read.stateId = result.stateId();
       read.isCurrent = true;
+if (result.rows().isEmpty()) { miss.missingFilters.forEach((semiJoin, filterBytes) -> dispatch.summaries().recordEmptyResult(read.member.getPeer(), semiJoin, filterBytes)); }
     }
     RecordSet records = failure == null ? readRecords(miss, result) : null;
     Entry entry =
         new Entry(
             records,
             records == null ? rowLimit : 0,
-            Objects.requireNonNull(miss.target.selection()).length);
+            Objects.requireNonNull(fetch.target.selection()).length);
     if (miss.key != null) {
       cache.putEntry(miss.key, entry);
     }
@@ -325,13 +333,11 @@ final class RecordReads {
   }
 
   /** A failure of the other query's fetch, such as its timeout, need not be this one's. */
-  private void handleSharedEntry(Miss miss, @Nullable Entry entry) {
-    Read read = miss.read;
-    if (!read.isPending() || acceptEntry(miss, entry)) {
+  private void handleSharedEntry(Fetch fetch, @Nullable Entry entry) { Read read = fetch.miss.read; if (!read.isPending() || acceptEntry(fetch.miss, entry)) {
       return;
     }
     if (read.exceededRowLimit < rowLimit) {
-      members.sendLateRequest(createRequest(miss, _ -> {}));
+      members.sendLateRequest(createRequest(fetch, _ -> {}));
     } else if (abandonRead(read)) {
       members.sendSubquery(read.member);
     }

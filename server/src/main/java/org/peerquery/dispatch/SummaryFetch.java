@@ -50,7 +50,8 @@ final class SummaryFetch {
     if (transfer.listNextBlocks().isEmpty()) {
       return CompletableFuture.completedFuture(transfer.getSummary());
     }
-    return sendRequest(request.toBuilder().addAllBlocks(transfer.listNextBlocks()).build())
+    return sendRequest(
+            request.toBuilder().clearSemiJoins().addAllBlocks(transfer.listNextBlocks()).build())
         .thenCompose(
             reply -> {
               transfer.addBlocks(reply);

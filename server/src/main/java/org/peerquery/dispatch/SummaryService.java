@@ -12,6 +12,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.RequestHandler;
@@ -53,6 +54,10 @@ final class SummaryService implements RequestHandler {
       if (source == null) {
         summary.complete(null);
       } else {
+        for (ByteString encoding : request.getSemiJoinsList()) {
+          // The parsed bytes would retain the whole payload.
+          source.requestFilter(new SemiJoin(Messages.wrapBytes(encoding.toByteArray())));
+        }
         source.findCurrentSummary(summary::complete);
       }
       return summary.thenApply(current -> readSummary(current, request));

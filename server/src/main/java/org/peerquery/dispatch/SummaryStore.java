@@ -17,6 +17,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -67,6 +68,7 @@ final class SummaryStore {
     /** The keys of the filters that the last fetch has left out. */
     volatile Set<Long> omittedKeys = Set.of();
 
+    final SemiJoinDemand semiJoins = new SemiJoinDemand();
     int backoff = MIN_BACKOFF;
 
     Entry(String peer) {
@@ -125,6 +127,19 @@ final class SummaryStore {
     Entry entry = entries.computeIfAbsent(peer, Entry::new);
     if (entry.countdown.decrementAndGet() == 0) {
       runOnEventLoop(() -> queueFetch(entry));
+    }
+  }
+
+  /**
+   * Counts an empty result of {@code peer} that a filter of {@code semiJoin}, of at most {@code
+   * filterBytes}, might have avoided. On the event loop.
+   */
+  void recordEmptyResult(String peer, SemiJoin semiJoin, int filterBytes) {
+    Entry entry = entries.get(peer);
+    if (entry != null
+        && entry.semiJoins.recordEmptyResult(semiJoin, filterBytes / BYTES_PER_SUBQUERY)) {
+      entry.neededKeys.add(semiJoin.computeKey());
+      requestFetch(peer);
     }
   }
 
@@ -207,6 +222,7 @@ final class SummaryStore {
           .setPeer(replicas.selectReplica(manifest, failedReplicas, System.nanoTime()))
           .setSnapshotOwner(entry.peer)
           .setSnapshotId(manifest.snapshotId());
+      entry.semiJoins.drainRequests().forEach(each -> request.addSemiJoins(each.encoding()));
     }
     SummaryFetch fetch = new SummaryFetch(transport, router, request.build());
     var _ =
@@ -269,7 +285,10 @@ final class SummaryStore {
             && (previous == null
                 || previous.getId() != summary.getId()
                 || previous.getByteCount() != summary.getByteCount());
-
+    if (summary != null && previous != null && previous.getId() != summary.getId()) {
+      entry.semiJoins.resetCounts();
+      entry.neededKeys.removeIf(key -> key < 0);
+    }
     if (summary != null && entries.get(entry.peer) == entry) {
       replaceSummary(entry, summary);
     }

@@ -24,7 +24,10 @@ final class PlannedNames implements RecordBody {
   private final PeerSubquery planned;
   private final AtomicInteger assemblyCount = new AtomicInteger();
 
-  PlannedNames(String peer, Layout layout) {
+  PlannedNames(String peer, Layout layout) { this(peer, layout, "person"); }
+
+/** {@code tables} is a FROM clause. */
+PlannedNames(String peer, Layout layout, String tables) {
     planned =
         new Planner()
             .planQuery(
@@ -33,7 +36,7 @@ final class PlannedNames implements RecordBody {
                 peer,
                 new QueryParser()
                     .parseQuery(
-                        "SELECT name FROM person WHERE name = 'Kant'", List.of(), peer, layout),
+                        "SELECT name FROM " + tables + " WHERE name = 'Kant'", List.of(), peer, layout),
                 Deadline.afterMillis(30_000))
             .goalPlans()
             .values()

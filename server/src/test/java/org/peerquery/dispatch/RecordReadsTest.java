@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -199,7 +200,37 @@ class RecordReadsTest {
     assertThat(findName(dispatcher, "Kant").failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
   }
 
-  private Snapshot exportSnapshot() throws Exception {
+  @Test
+void emptyFetchesMakeTheCoordinatorGetTheFilterOfASemiJoin() throws Exception {
+Path linkedDirectory = directory.resolve("linked");
+Catalog linked = SqliteFixture.createCatalog(linkedDirectory, """
+            CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
+            CREATE TABLE letter (id INTEGER PRIMARY KEY, sender_id INTEGER REFERENCES person);
+            WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
+            INSERT INTO person SELECT 'Bach ' || i, i FROM n;
+            INSERT INTO letter VALUES (1, 1);
+            """, "tables: all");
+for (int senderId = 1; senderId <= 2; senderId++) {
+SqliteFixture.executeSql(linkedDirectory, "UPDATE letter SET sender_id = " + senderId);
+Snapshot exported = store.exportSnapshot(linked, null, SnapshotProgress.IGNORED);
+network.addSnapshot(OWNER_INDEX, OWNER, exported.getId(), exported);
+names = new PlannedNames(OWNER, exported.getLayout(), "letter JOIN person ON sender_id = person.id");
+Dispatcher dispatcher = pinSnapshot(senderId, exported);
+LongAdder fetches = ((ScreeningDispatcher) dispatcher).counters().fetches;
+AtomicInteger otherId = new AtomicInteger(2);
+
+waitUntil("the name of a person without letters needs no fetch", () -> {
+long fetchCount = fetches.sum();
+assertThat(findName(dispatcher, "Bach " + otherId.incrementAndGet())).isEqualTo(createResult(exported));
+return fetches.sum() == fetchCount;
+});
+assertThat(otherId).hasValueLessThan(5_000);
+assertThat(findName(dispatcher, "Bach " + senderId)).isEqualTo(createResult(exported, "Bach " + senderId));
+}
+assertThat(names.getAssemblyCount()).isZero();
+}
+
+private Snapshot exportSnapshot() throws Exception {
     Snapshot exported = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
     network.addSnapshot(
         OWNER_INDEX,

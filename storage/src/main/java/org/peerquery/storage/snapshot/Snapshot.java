@@ -41,6 +41,7 @@ import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
 import org.slf4j.LoggerFactory;
@@ -59,7 +60,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   private final Path file;
   private final SnapshotProto.SnapshotMetadata metadata;
   private final Layout layout;
-  private final DataSummary summary;
+  private final SemiJoinFilters filters;
   private volatile long byteCount;
   private final EvaluatorCounters counters;
 
@@ -114,7 +115,9 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
         throw new SQLException("unknown format version " + metadata.getFormatVersion());
       }
       layout = LayoutCodec.decodeLayout(metadata.getLayout());
-      summary = connection.readSummary();
+      filters =
+          new SemiJoinFilters(
+              file, layout, metadata, connection.readSummary(), SemiJoinFilters.SHARED_EXECUTOR);
       for (int index = 0; index < layout.tables().size(); index++) {
         addIncompleteColumns(connection, index);
       }
@@ -164,7 +167,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   }
 
   public DataSummary getSummary() {
-    return summary;
+    return filters.getSummary();
   }
 
   public long getRowCount() {
@@ -359,6 +362,14 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     listener.accept(hasIntactSearchIndexes ? getSummary() : null);
+  }
+
+  @Override
+  public void requestFilter(SemiJoin semiJoin) {
+    // All filters of a summary must have the spellings of one tokenizer.
+    if (!isDamaged && hasPageChecksums && hasCurrentTokenizer()) {
+      filters.requestFilter(semiJoin);
+    }
   }
 
   /** Returns whether no subquery runs, and none has ended within {@code millis}. */

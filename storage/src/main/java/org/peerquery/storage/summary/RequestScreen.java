@@ -133,12 +133,12 @@ public final class RequestScreen {
     return new Domain(domain.allowsKeys(), intervals, domain.patterns());
   }
 
-  private DomainProbe getProbe(Domain domain) {
+  DomainProbe getProbe(Domain domain) {
     return probes.computeIfAbsent(domain, DomainProbe::new);
   }
 
   /** May return the result for an equal {@code term} with another {@code variableCount}. */
-  private Preimages findPreimages(Term term, int variableCount, Domain domain) {
+  Preimages findPreimages(Term term, int variableCount, Domain domain) {
     PreimageMemo known = preimages.computeIfAbsent(domain, _ -> new PreimageMemo());
     Preimages found = known.byInstance.get(term);
     if (found == null) {
