@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
  * <p>A peer with a core of its own starts on a message at once, and the interval stays at its
  * minimum. Peers that share a machine wait for a core. Fewer messages are then the only way to
  * lower the load, so the interval grows in proportion to that wait. The median of each window of
- * samples keeps a few slow peers from slowing their group. Confined to the event loop.
+ * samples keeps a few slow peers from slowing their group.
+ *
+ * <p>Under heavy load every peer gets a message in each interval, so the minimum then grows with
+ * the rate of calls. Confined to the event loop.
  */
 final class BatchInterval {
   private static final int WINDOW_SIZE = 31;
@@ -22,12 +25,21 @@ final class BatchInterval {
   /** The delay that sending and reading a whole group's messages causes on an idle machine. */
   private static final long TOLERATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** The minimum is multiplied by the rate of calls divided by this, from 1 to the maximum. */
+  private static final double BASE_CALLS_PER_SECOND = 128;
+
+  private static final double MAX_LOAD_FACTOR = 3;
+  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final long minNanos;
   private final long maxNanos;
   private final long gain;
   private final long[] delaySamples = new long[WINDOW_SIZE];
   private int sampleCount;
   private double intervalNanos;
+  private double loadFactor = 1;
+  private long windowStartNanos;
+  private int windowCallCount;
 
   /** Creates an interval of {@code minMillis} plus {@code gain} times the delay. */
   BatchInterval(long minMillis, long maxMillis, long gain) {
@@ -42,7 +54,18 @@ final class BatchInterval {
   }
 
   long getNanos() {
-    return (long) intervalNanos;
+    return (long) Math.min((double) maxNanos, Math.max(intervalNanos, loadFactor * minNanos));
+  }
+
+  void recordCall(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (windowCallCount == 0 || elapsedNanos >= RATE_WINDOW_NANOS) {
+      double callsPerSecond = windowCallCount * 1e9 / Math.max(1, elapsedNanos);
+      loadFactor = Math.clamp(callsPerSecond / BASE_CALLS_PER_SECOND, 1, MAX_LOAD_FACTOR);
+      windowStartNanos = nowNanos;
+      windowCallCount = 0;
+    }
+    windowCallCount++;
   }
 
   void recordQueueingDelay(long delayNanos) {
