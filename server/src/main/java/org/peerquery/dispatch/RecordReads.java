@@ -1,10 +1,8 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.storage.summary.SemiJoinScreen;
-import org.peerquery.storage.summary.SemiJoin;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +24,8 @@ import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
+import org.peerquery.storage.summary.SemiJoinScreen;
 
 /**
  * Computes the results of one dispatch from the members' records, which are cached or fetched. It
@@ -126,10 +126,15 @@ final class RecordReads {
     }
   }
 
-/** A fetch whose records were not cached. */
-private record Miss(Read read, int fetchIndex, @Nullable Key key, RecordRequest request, Map<SemiJoin, Integer> missingFilters) {}
+  /** A fetch whose records were not cached. */
+  private record Miss(
+      Read read,
+      int fetchIndex,
+      @Nullable Key key,
+      RecordRequest request,
+      Map<SemiJoin, Integer> missingFilters) {}
 
-private record Fetch(Miss miss, Target target) {}
+  private record Fetch(Miss miss, Target target) {}
 
   private final Dispatch dispatch;
   private final MemberReads members;
@@ -137,7 +142,7 @@ private record Fetch(Miss miss, Target target) {}
   private final ResultCollector collector;
   private final List<Read> incompleteReads = new ArrayList<>();
   private final List<Fetch> fetchesToSend = new ArrayList<>();
-private int rowLimit;
+  private int rowLimit;
   private long replyBytes;
 
   RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache) {
@@ -166,9 +171,11 @@ private int rowLimit;
     Read read = new Read(member, plan, fetches, state);
     for (int index = 0; index < fetches.size(); index++) {
       Key key = read.createKey(index);
-if (!read.offerEntry(index, key == null ? null : cache.findEntry(key))) { screenMiss(read, index, key); }
-}
-if (read.missingCount > 0) {
+      if (!read.offerEntry(index, key == null ? null : cache.findEntry(key))) {
+        screenMiss(read, index, key);
+      }
+    }
+    if (read.missingCount > 0) {
       incompleteReads.add(read);
       return true;
     }
@@ -196,26 +203,26 @@ if (read.missingCount > 0) {
         continue;
       }
       read.misses.forEach(miss -> fetchesToSend.add(new Fetch(miss, createTarget(miss))));
-}
-}
+    }
+  }
 
-/** Returns the fetches to send, without those that another query has sent. On the event loop. */
+  /** Returns the fetches to send, without those that another query has sent. On the event loop. */
   List<MemberRequest> startFetches() {
     List<MemberRequest> requests = new ArrayList<>();
     Map<Key, List<Consumer<@Nullable Entry>>> running = cache.getFetchWaiters();
     // The others must not wait for a silent member as long as such a query does.
     boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
     for (Fetch fetch : fetchesToSend) {
-Key key = fetch.miss.key;
-List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
-if (waiters != null) {
-dispatch.counters().sharedFetches.increment();
-waiters.add(entry -> handleSharedEntry(fetch, entry));
-} else {
-requests.add(createRequest(fetch, key != null && mayShare ? shareFetch(key) : _ -> {}));
-}
-}
-return requests;
+      Key key = fetch.miss.key;
+      List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
+      if (waiters != null) {
+        dispatch.counters().sharedFetches.increment();
+        waiters.add(entry -> handleSharedEntry(fetch, entry));
+      } else {
+        requests.add(createRequest(fetch, key != null && mayShare ? shareFetch(key) : _ -> {}));
+      }
+    }
+    return requests;
   }
 
   private RecordCache.@Nullable State findState(MemberRead member) {
@@ -229,28 +236,37 @@ return requests;
         : null;
   }
 
-/** Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty. */
-private void screenMiss(Read read, int fetchIndex, @Nullable Key key) {
-RecordRequest request = read.fetches.get(fetchIndex).createRequest();
-Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
-DataSummary summary = read.member.summary();
-if (read.member.manifest() == null || summary == null
-  || !new SemiJoinScreen(dispatch.screen(), request.getFilters(), summary, miss.missingFilters).excludesSubquery(request.getSubquery())) {
-read.misses.add(miss);
-return;
-}
-Entry empty = new Entry(request.readRecords(List.of()), 0, encodeSelection(request).length);
-if (key != null) { cache.putEntry(key, empty); }
-read.offerEntry(fetchIndex, empty);
-}
+  /**
+   * Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty.
+   */
+  private void screenMiss(Read read, int fetchIndex, @Nullable Key key) {
+    RecordRequest request = read.fetches.get(fetchIndex).createRequest();
+    Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
+    DataSummary summary = read.member.summary();
+    if (read.member.manifest() == null
+        || summary == null
+        || !new SemiJoinScreen(
+                dispatch.screen(), request.getFilters(), summary, miss.missingFilters)
+            .excludesSubquery(request.getSubquery())) {
+      read.misses.add(miss);
+      return;
+    }
+    Entry empty = new Entry(request.readRecords(List.of()), 0, encodeSelection(request).length);
+    if (key != null) {
+      cache.putEntry(key, empty);
+    }
+    read.offerEntry(fetchIndex, empty);
+  }
 
-private Target createTarget(Miss miss) {
-return dispatch.createTarget(miss.read.member, miss.request.getSubquery(), encodeSelection(miss.request));
-}
+  private Target createTarget(Miss miss) {
+    return dispatch.createTarget(
+        miss.read.member, miss.request.getSubquery(), encodeSelection(miss.request));
+  }
 
-private byte[] encodeSelection(RecordRequest request) {
-return SelectionCodec.encodeSelection(new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true));
-}
+  private byte[] encodeSelection(RecordRequest request) {
+    return SelectionCodec.encodeSelection(
+        new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true));
+  }
 
   /** Returns the action that passes an outcome to the waiters. The dispatch's end passes null. */
   private Consumer<@Nullable Entry> shareFetch(Key key) {
@@ -272,7 +288,10 @@ return SelectionCodec.encodeSelection(new Selection(request.getFilters(), null, 
   private MemberRequest createRequest(Fetch fetch, Consumer<@Nullable Entry> publisher) {
     dispatch.counters().fetches.increment();
     return new MemberRequest(
-        fetch.miss.read.member, fetch.target, this::decodeReply, result -> publisher.accept(handleReply(fetch, result)));
+        fetch.miss.read.member,
+        fetch.target,
+        this::decodeReply,
+        result -> publisher.accept(handleReply(fetch, result)));
   }
 
   private SubqueryResult decodeReply(byte[] encodedResult) {
@@ -285,7 +304,8 @@ return SelectionCodec.encodeSelection(new Selection(request.getFilters(), null, 
   }
 
   /** Returns the entry for the cache, or null if {@code result} says nothing about its state. */
-  private @Nullable Entry handleReply(Fetch fetch, SubqueryResult result) { Miss miss = fetch.miss;
+  private @Nullable Entry handleReply(Fetch fetch, SubqueryResult result) {
+    Miss miss = fetch.miss;
     Read read = miss.read;
     UnreachedReason failure = result.failure();
     // A fetch can read a column that the member refuses, and that its subquery does not need.
@@ -307,7 +327,13 @@ return SelectionCodec.encodeSelection(new Selection(request.getFilters(), null, 
       }
       read.stateId = result.stateId();
       read.isCurrent = true;
-if (result.rows().isEmpty()) { miss.missingFilters.forEach((semiJoin, filterBytes) -> dispatch.summaries().recordEmptyResult(read.member.getPeer(), semiJoin, filterBytes)); }
+      if (result.rows().isEmpty()) {
+        miss.missingFilters.forEach(
+            (semiJoin, filterBytes) ->
+                dispatch
+                    .summaries()
+                    .recordEmptyResult(read.member.getPeer(), semiJoin, filterBytes));
+      }
     }
     RecordSet records = failure == null ? readRecords(miss, result) : null;
     Entry entry =
@@ -333,7 +359,9 @@ if (result.rows().isEmpty()) { miss.missingFilters.forEach((semiJoin, filterByte
   }
 
   /** A failure of the other query's fetch, such as its timeout, need not be this one's. */
-  private void handleSharedEntry(Fetch fetch, @Nullable Entry entry) { Read read = fetch.miss.read; if (!read.isPending() || acceptEntry(fetch.miss, entry)) {
+  private void handleSharedEntry(Fetch fetch, @Nullable Entry entry) {
+    Read read = fetch.miss.read;
+    if (!read.isPending() || acceptEntry(fetch.miss, entry)) {
       return;
     }
     if (read.exceededRowLimit < rowLimit) {

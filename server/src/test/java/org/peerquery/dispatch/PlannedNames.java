@@ -24,10 +24,12 @@ final class PlannedNames implements RecordBody {
   private final PeerSubquery planned;
   private final AtomicInteger assemblyCount = new AtomicInteger();
 
-  PlannedNames(String peer, Layout layout) { this(peer, layout, "person"); }
+  PlannedNames(String peer, Layout layout) {
+    this(peer, layout, "person");
+  }
 
-/** {@code tables} is a FROM clause. */
-PlannedNames(String peer, Layout layout, String tables) {
+  /** {@code tables} is a FROM clause. */
+  PlannedNames(String peer, Layout layout, String tables) {
     planned =
         new Planner()
             .planQuery(
@@ -36,7 +38,10 @@ PlannedNames(String peer, Layout layout, String tables) {
                 peer,
                 new QueryParser()
                     .parseQuery(
-                        "SELECT name FROM " + tables + " WHERE name = 'Kant'", List.of(), peer, layout),
+                        "SELECT name FROM " + tables + " WHERE name = 'Kant'",
+                        List.of(),
+                        peer,
+                        layout),
                 Deadline.afterMillis(30_000))
             .goalPlans()
             .values()

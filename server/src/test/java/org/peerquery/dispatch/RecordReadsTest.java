@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,36 +201,46 @@ class RecordReadsTest {
   }
 
   @Test
-void emptyFetchesMakeTheCoordinatorGetTheFilterOfASemiJoin() throws Exception {
-Path linkedDirectory = directory.resolve("linked");
-Catalog linked = SqliteFixture.createCatalog(linkedDirectory, """
+  void emptyFetchesMakeTheCoordinatorGetTheFilterOfASemiJoin() throws Exception {
+    Path linkedDirectory = directory.resolve("linked");
+    Catalog linked =
+        SqliteFixture.createCatalog(
+            linkedDirectory,
+            """
             CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
             CREATE TABLE letter (id INTEGER PRIMARY KEY, sender_id INTEGER REFERENCES person);
             WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
             INSERT INTO person SELECT 'Bach ' || i, i FROM n;
             INSERT INTO letter VALUES (1, 1);
-            """, "tables: all");
-for (int senderId = 1; senderId <= 2; senderId++) {
-SqliteFixture.executeSql(linkedDirectory, "UPDATE letter SET sender_id = " + senderId);
-Snapshot exported = store.exportSnapshot(linked, null, SnapshotProgress.IGNORED);
-network.addSnapshot(OWNER_INDEX, OWNER, exported.getId(), exported);
-names = new PlannedNames(OWNER, exported.getLayout(), "letter JOIN person ON sender_id = person.id");
-Dispatcher dispatcher = pinSnapshot(senderId, exported);
-LongAdder fetches = ((ScreeningDispatcher) dispatcher).counters().fetches;
-AtomicInteger otherId = new AtomicInteger(2);
+            """,
+            "tables: all");
+    for (int senderId = 1; senderId <= 2; senderId++) {
+      SqliteFixture.executeSql(linkedDirectory, "UPDATE letter SET sender_id = " + senderId);
+      Snapshot exported = store.exportSnapshot(linked, null, SnapshotProgress.IGNORED);
+      network.addSnapshot(OWNER_INDEX, OWNER, exported.getId(), exported);
+      names =
+          new PlannedNames(
+              OWNER, exported.getLayout(), "letter JOIN person ON sender_id = person.id");
+      Dispatcher dispatcher = pinSnapshot(senderId, exported);
+      LongAdder fetches = ((ScreeningDispatcher) dispatcher).counters().fetches;
+      AtomicInteger otherId = new AtomicInteger(2);
 
-waitUntil("the name of a person without letters needs no fetch", () -> {
-long fetchCount = fetches.sum();
-assertThat(findName(dispatcher, "Bach " + otherId.incrementAndGet())).isEqualTo(createResult(exported));
-return fetches.sum() == fetchCount;
-});
-assertThat(otherId).hasValueLessThan(5_000);
-assertThat(findName(dispatcher, "Bach " + senderId)).isEqualTo(createResult(exported, "Bach " + senderId));
-}
-assertThat(names.getAssemblyCount()).isZero();
-}
+      waitUntil(
+          "the name of a person without letters needs no fetch",
+          () -> {
+            long fetchCount = fetches.sum();
+            assertThat(findName(dispatcher, "Bach " + otherId.incrementAndGet()))
+                .isEqualTo(createResult(exported));
+            return fetches.sum() == fetchCount;
+          });
+      assertThat(otherId).hasValueLessThan(5_000);
+      assertThat(findName(dispatcher, "Bach " + senderId))
+          .isEqualTo(createResult(exported, "Bach " + senderId));
+    }
+    assertThat(names.getAssemblyCount()).isZero();
+  }
 
-private Snapshot exportSnapshot() throws Exception {
+  private Snapshot exportSnapshot() throws Exception {
     Snapshot exported = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
     network.addSnapshot(
         OWNER_INDEX,

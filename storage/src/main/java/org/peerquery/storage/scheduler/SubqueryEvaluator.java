@@ -1,6 +1,5 @@
 package org.peerquery.storage.scheduler;
 
-import org.peerquery.storage.summary.SemiJoin;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 
 /** Evaluates subqueries on the member's own database. */
 public interface SubqueryEvaluator {
@@ -29,10 +29,11 @@ public interface SubqueryEvaluator {
    * Does not block: for a database server, {@code listener} runs later and on another thread.
    */
   default void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
-    listener.accept(null); }
+    listener.accept(null);
+  }
 
-/** Asks for a filter of {@code semiJoin} in later summaries. Does not block. */
-default void requestFilter(SemiJoin semiJoin) {}
+  /** Asks for a filter of {@code semiJoin} in later summaries. Does not block. */
+  default void requestFilter(SemiJoin semiJoin) {}
 
   /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
   record Task(

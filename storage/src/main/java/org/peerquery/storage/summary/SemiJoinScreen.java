@@ -18,7 +18,8 @@ import org.peerquery.proto.SummaryProto;
 import org.peerquery.wire.PackedValues;
 
 /**
- * Tests one subquery, such as a record fetch, against the filters of a snapshot's {@link SemiJoin semi-joins}.
+ * Tests one subquery, such as a record fetch, against the filters of a snapshot's {@link SemiJoin
+ * semi-joins}.
  *
  * <p>The semi-join of a goal's variable keeps the atom that binds it, one atom that joins that one,
  * and the constants of both. Dropping the other conditions only adds values, so the test is sound
@@ -29,7 +30,7 @@ public final class SemiJoinScreen {
   private static final int MAX_SUBQUERY_BYTES = 32 << 10;
 
   private final RequestScreen request;
-private final List<Selection.Filter> filters;
+  private final List<Selection.Filter> filters;
   private final DataSummary summary;
   private final Map<SemiJoin, Integer> missingFilters;
 
@@ -39,8 +40,12 @@ private final List<Selection.Filter> filters;
    *     its column's filter
    */
   public SemiJoinScreen(
-      RequestScreen request, List<Selection.Filter> filters, DataSummary summary, Map<SemiJoin, Integer> missingFilters) {
-    this.request = request; this.filters = filters;
+      RequestScreen request,
+      List<Selection.Filter> filters,
+      DataSummary summary,
+      Map<SemiJoin, Integer> missingFilters) {
+    this.request = request;
+    this.filters = filters;
     this.summary = summary;
     this.missingFilters = missingFilters;
   }

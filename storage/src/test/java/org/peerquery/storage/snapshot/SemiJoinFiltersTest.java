@@ -156,7 +156,8 @@ class SemiJoinFiltersTest {
     for (int round = 0; round < SemiJoin.MAX_COUNT; round++) {
       Map<SemiJoin, Integer> missingFilters = new HashMap<>();
       boolean excludesTask =
-          new SemiJoinScreen(request, task.selection().filters(), filters.getSummary(), missingFilters)
+          new SemiJoinScreen(
+                  request, task.selection().filters(), filters.getSummary(), missingFilters)
               .excludesSubquery(task.subquery());
       if (excludesTask || missingFilters.isEmpty()) {
         return excludesTask;
