@@ -208,10 +208,11 @@ class RecordReadsTest {
             linkedDirectory,
             """
             CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
-            CREATE TABLE letter (id INTEGER PRIMARY KEY, sender_id INTEGER REFERENCES person);
+            CREATE TABLE letter (
+              sender_id INTEGER REFERENCES person, title TEXT, place TEXT, kind TEXT, note TEXT);
             WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
             INSERT INTO person SELECT 'Bach ' || i, i FROM n;
-            INSERT INTO letter VALUES (1, 1);
+            INSERT INTO letter (sender_id) VALUES (1);
             """,
             "tables: all");
     for (int senderId = 1; senderId <= 2; senderId++) {
