@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
@@ -26,7 +27,7 @@ import org.peerquery.transport.Member;
  */
 final class RecordCache {
   /** Bounds how long an idle coordinator holds rows that a live member has deleted. */
-  private static final Duration ENTRY_LIFETIME = Duration.ofMinutes(10);
+  private static final Duration MAX_IDLE_DURATION = Duration.ofMinutes(10);
 
   private static final int ENTRY_OVERHEAD_BYTES = 400;
 
@@ -40,16 +41,16 @@ final class RecordCache {
     /** A repaired snapshot keeps its id, so only this evicts the rows of a damaged file. */
     private final long manifestRevision;
 
-    /** An upgrade keeps the id too, and can correct how rows are read. */
-    private final @Nullable Member member;
+    /** An upgrade of one keeps the id too, and can correct how rows are read. */
+    private final List<Member> replicas;
 
     private final Set<Key> keys = ConcurrentHashMap.newKeySet();
     private volatile boolean isDropped;
 
-    private State(long id, long manifestRevision, @Nullable Member member) {
+    private State(long id, long manifestRevision, List<Member> replicas) {
       this.id = id;
       this.manifestRevision = manifestRevision;
-      this.member = member;
+      this.replicas = replicas;
     }
   }
 
@@ -148,9 +149,9 @@ final class RecordCache {
     }
   }
 
-  /** Drops the states of the members that have left or changed. */
+  /** Drops the states whose owner or mirror has left or changed. */
   void updateMembers() {
-    dropStates((peer, state) -> !Objects.equals(state.member, addressBook.findMember(peer)));
+    dropStates((peer, state) -> !state.replicas.equals(listReplicas(peer)));
   }
 
   /** Drops the state of {@code peer} if it has {@code id}. */
@@ -175,9 +176,18 @@ final class RecordCache {
       }
       removeState(peer, previous);
     }
-    State state = new State(id, manifestRevision, addressBook.findMember(peer));
+    State state = new State(id, manifestRevision, listReplicas(peer));
     states.put(peer, state);
     return state;
+  }
+
+  private List<Member> listReplicas(String peer) {
+    Manifest manifest = manifests.findSnapshotManifest(peer);
+    return Stream.concat(
+            Stream.of(peer),
+            manifest == null ? Stream.empty() : manifest.mirrors().holders().stream())
+        .flatMap(name -> Stream.ofNullable(addressBook.findMember(name)))
+        .toList();
   }
 
   private long getManifestRevision(String peer) {
@@ -210,7 +220,7 @@ final class RecordCache {
         .scheduler(Scheduler.systemScheduler())
         .maximumWeight(maxBytes)
         .weigher((Key _, Entry entry) -> entry.estimateBytes())
-        .expireAfterWrite(ENTRY_LIFETIME)
+        .expireAfterAccess(MAX_IDLE_DURATION)
         .evictionListener(
             (key, _, _) -> {
               if (key != null) {

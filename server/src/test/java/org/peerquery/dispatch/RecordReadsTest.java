@@ -117,6 +117,16 @@ class RecordReadsTest {
   }
 
   @Test
+  void changeOfTheOwnerInTheDirectoryEvictsItsRecords() {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    findName(dispatcher, "Kant");
+
+    network.replaceMember(OWNER_INDEX).close();
+
+    assertThat(((ScreeningDispatcher) dispatcher).records().getByteCount()).isZero();
+  }
+
+  @Test
   void concurrentMissesShareOneFetch() {
     replyPermit = new CompletableFuture<>();
     Dispatcher dispatcher = pinSnapshot(1, snapshot);
