@@ -58,15 +58,12 @@ final class RecordReads {
     final RecordPlan plan;
     final List<RecordFetch> fetches;
 
-    /** Null if the records are not cached. */
-    final RecordCache.@Nullable State state;
+    final RecordCache.State state;
+    final long stateId;
 
     final @Nullable RecordSet[] recordSets;
     final List<Miss> misses = new ArrayList<>(0);
     int missingCount;
-
-    /** Null until the first reply, if neither a manifest nor a summary names the state. */
-    @Nullable Long stateId;
 
     /** The highest row limit that one of the fetches is known to exceed. */
     int exceededRowLimit;
@@ -76,22 +73,18 @@ final class RecordReads {
 
     boolean isAbandoned;
 
-    Read(
-        MemberRead member,
-        RecordPlan plan,
-        List<RecordFetch> fetches,
-        RecordCache.@Nullable State state) {
+    Read(MemberRead member, RecordPlan plan, List<RecordFetch> fetches, RecordCache.State state) {
       this.member = member;
       this.plan = plan;
       this.fetches = fetches;
       this.state = state;
-      this.stateId = member.findStateId();
+      this.stateId = Objects.requireNonNull(member.findStateId());
       this.recordSets = new RecordSet[fetches.size()];
       this.missingCount = fetches.size();
     }
 
-    @Nullable Key createKey(int fetchIndex) {
-      return state == null ? null : new Key(state, fetches.get(fetchIndex).getKey());
+    Key createKey(int fetchIndex) {
+      return new Key(state, fetches.get(fetchIndex).getKey());
     }
 
     /** Returns whether {@code entry} has the records of the fetch at {@code fetchIndex}. */
@@ -122,7 +115,7 @@ final class RecordReads {
               Arrays.stream(recordSets).map(Objects::requireNonNull).toList(),
               dispatch.selectRows(member),
               dispatch.header().deadline());
-      return result == null ? null : result.withStateId(Objects.requireNonNull(stateId));
+      return result == null ? null : result.withStateId(stateId);
     }
   }
 
@@ -130,7 +123,7 @@ final class RecordReads {
   private record Miss(
       Read read,
       int fetchIndex,
-      @Nullable Key key,
+      Key key,
       RecordRequest request,
       Map<SemiJoin, Integer> missingFilters) {}
 
@@ -155,23 +148,19 @@ final class RecordReads {
   /** Returns false if {@code member} needs its subquery. Otherwise the result will follow. */
   boolean addRead(MemberRead member) {
     RecordCache.State state = findState(member);
-    // Without a cache, a fetch only saves the assembly. A view can change without a commit.
-    RecordPlan plan =
-        state == null && (member.subquery().body().isAssembled() || member.summary() != null)
-            ? null
-            : RecordBody.findRecordPlan(member.subquery());
+    // A fetch reads more than the subquery, which only a cache repays.
+    RecordPlan plan = state == null ? null : RecordBody.findRecordPlan(member.subquery());
     List<RecordFetch> fetches =
         plan == null
             ? null
             : dispatch.screen().listFetches(plan, member.filters(), member.summary());
-    // Without a summary, only a single reply is known to be of one state.
-    if (plan == null || fetches == null || (fetches.size() != 1 && member.findStateId() == null)) {
+    if (state == null || plan == null || fetches == null) {
       return false;
     }
     Read read = new Read(member, plan, fetches, state);
     for (int index = 0; index < fetches.size(); index++) {
       Key key = read.createKey(index);
-      if (!read.offerEntry(index, key == null ? null : cache.findEntry(key))) {
+      if (!read.offerEntry(index, cache.findEntry(key))) {
         screenMiss(read, index, key);
       }
     }
@@ -214,12 +203,12 @@ final class RecordReads {
     boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
     for (Fetch fetch : fetchesToSend) {
       Key key = fetch.miss.key;
-      List<Consumer<@Nullable Entry>> waiters = key == null ? null : running.get(key);
+      List<Consumer<@Nullable Entry>> waiters = running.get(key);
       if (waiters != null) {
         dispatch.counters().sharedFetches.increment();
         waiters.add(entry -> handleSharedEntry(fetch, entry));
       } else {
-        requests.add(createRequest(fetch, key != null && mayShare ? shareFetch(key) : _ -> {}));
+        requests.add(createRequest(fetch, mayShare ? shareFetch(key) : _ -> {}));
       }
     }
     return requests;
@@ -239,7 +228,7 @@ final class RecordReads {
   /**
    * Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty.
    */
-  private void screenMiss(Read read, int fetchIndex, @Nullable Key key) {
+  private void screenMiss(Read read, int fetchIndex, Key key) {
     RecordRequest request = read.fetches.get(fetchIndex).createRequest();
     Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
     DataSummary summary = read.member.summary();
@@ -252,9 +241,7 @@ final class RecordReads {
       return;
     }
     Entry empty = new Entry(request.readRecords(List.of()), 0, encodeSelection(request).length);
-    if (key != null) {
-      cache.putEntry(key, empty);
-    }
+    cache.putEntry(key, empty);
     read.offerEntry(fetchIndex, empty);
   }
 
@@ -319,13 +306,13 @@ final class RecordReads {
       return null;
     }
     if (failure == null) {
-      if (read.stateId != null && read.stateId != result.stateId()) {
+      if (read.stateId != result.stateId()) {
         if (abandonRead(read)) {
           members.resendSubquery(read.member);
         }
         return null;
       }
-      read.stateId = result.stateId();
+
       read.isCurrent = true;
       if (result.rows().isEmpty()) {
         miss.missingFilters.forEach(
@@ -341,9 +328,7 @@ final class RecordReads {
             records,
             records == null ? rowLimit : 0,
             Objects.requireNonNull(fetch.target.selection()).length);
-    if (miss.key != null) {
-      cache.putEntry(miss.key, entry);
-    }
+    cache.putEntry(miss.key, entry);
     if (!acceptEntry(miss, entry) && abandonRead(read)) {
       members.sendSubquery(read.member);
     }
