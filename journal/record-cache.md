@@ -32,7 +32,6 @@ The counts do not depend on that load. Other work on the planner and the answers
 | Record cache and one hop, without semi-join filters | 42 | 59.3 | 23.1 | 1.5 | 26.6 |
 | With semi-join filters | 37 | 54.1 | 27.9 | 0.9 | 17.5 |
 | Live, before | 72 | 86.7 | 24.8 | 10.2 | 38.6 |
-LIVEROW
 
 The JVMs were still compiling, and the coordinators spent about as much on the search as on all execution. In the last snapshot run, 173 of 223,081 candidates needed their assembled subquery.
 The cache and the single hop were not measured apart, since the old cache lived in the hop.
