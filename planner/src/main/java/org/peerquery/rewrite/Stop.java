@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +38,9 @@ import org.peerquery.rewrite.unfold.Workspace;
  */
 record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
   private static final int ANY_COLUMN = -1;
+
+  private static final LoadingCache<Select, List<Expression.ColumnRef>> COLUMNS_BY_RULE =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Stop::listRelayedColumns);
 
   static List<Stop> listStops(KeptSearch search) {
     SearchTrace trace = search.getTrace();
@@ -177,6 +182,16 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
   }
 
   private static boolean readsColumn(Select select, int tableIndex, int columnIndex) {
+    for (Expression.ColumnRef column : COLUMNS_BY_RULE.get(select)) {
+      if (select.from().get(column.fromIndex()).tableIndex() == tableIndex
+          && (columnIndex == ANY_COLUMN || column.columnIndex() == columnIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Expression.ColumnRef> listRelayedColumns(Select select) {
     List<Expression> expressions = new ArrayList<>(select.outputs());
     for (Condition conjunct : Conditions.listConjuncts(select)) {
       Conditions.mapComparisons(
@@ -186,11 +201,6 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
             return comparison;
           });
     }
-    return !select.storedOnly()
-        && Expressions.listColumns(expressions).stream()
-            .anyMatch(
-                column ->
-                    select.from().get(column.fromIndex()).tableIndex() == tableIndex
-                        && (columnIndex == ANY_COLUMN || column.columnIndex() == columnIndex));
+    return select.storedOnly() ? List.of() : Expressions.listColumns(expressions);
   }
 }
