@@ -74,9 +74,13 @@ enum JvmProfile {
   private static final String C1_OPTIONS =
       "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
 
-  /** A coordinator's pauses delay every query; see journal/tail-latency.md. */
+  /**
+   * A coordinator's pauses delay every query; see journal/tail-latency.md. Eight threads keep them
+   * short for a larger young generation, which halves the collector's work; see
+   * journal/query-overhead.md.
+   */
   private static final String LARGE_HOST_OPTIONS =
-      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6";
+      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6 -XX:MaxNewSize=512m -XX:MaxGCPauseMillis=20";
 
   private static final int MIN_LARGE_HOST_CORE_COUNT = 16;
 
