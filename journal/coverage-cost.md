@@ -1,5 +1,7 @@
 # The cost of listing coverage
 
+[query-overhead.md](query-overhead.md) continues this entry, with one path for most members and the reference form.
+
 ## Problem
 
 Every response lists each covered peer with its paths. At 800 peers that is about 90 KB with paths of five mappings,

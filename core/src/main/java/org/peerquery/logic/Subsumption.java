@@ -127,7 +127,7 @@ public final class Subsumption {
       Object cell = row.get(column);
       long mixed =
           cell == null ? 0 : ((long) cell.hashCode() << 16 | (column + 1)) * 0x9E3779B97F4A7C15L;
-      cellHashes[column] = (int) ((mixed ^ mixed >>> 32) * 0xBF58476D1CE4E5B9L >>> 32);
+      cellHashes[column] = (int) (((mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L) >>> 32);
       sum += cellHashes[column];
     }
     return sum;

@@ -136,14 +136,14 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
         int columnIndex = index;
         Column column = table.columns().get(index);
         Domain domain = Goals.findDomain(part, atom.getVariable(index));
+        if (domain == null) {
+          continue;
+        }
         String name = table.name() + "." + column.name();
-        if (domain != null && rules.stream().allMatch(rule -> rule.heads()[columnIndex] == null)) {
+        if (rules.stream().allMatch(rule -> rule.heads()[columnIndex] == null)) {
           return "does not fill the column " + name + describeReader(atom, index, graph);
         }
-        if (domain != null
-            && !domain.allowsKeys()
-            && column.local()
-            && !layout.referencesCodeTable(column)) {
+        if (!domain.allowsKeys() && column.local() && !layout.referencesCodeTable(column)) {
           return "writes keys, which match no literal, to the local column "
               + name
               + describeReader(atom, index, graph);
