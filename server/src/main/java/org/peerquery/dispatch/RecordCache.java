@@ -44,7 +44,7 @@ final class RecordCache {
     /** An upgrade of one keeps the id too, and can correct how rows are read. */
     private final List<Member> replicas;
 
-    private final Set<Key> keys = ConcurrentHashMap.newKeySet();
+    private final Set<RecordKey> keys = ConcurrentHashMap.newKeySet();
     private volatile boolean isDropped;
 
     private State(long id, long manifestRevision, List<Member> replicas) {
@@ -54,7 +54,7 @@ final class RecordCache {
     }
   }
 
-  record Key(State state, Object fetchKey) {}
+  record RecordKey(State state, Object fetchKey) {}
 
   /**
    * The outcome of one fetch.
@@ -63,7 +63,7 @@ final class RecordCache {
    * @param exceededRowLimit the highest row limit with which a fetch has failed, or 0
    * @param selectionBytes the encoded size of the fetch's selection
    */
-  record Entry(@Nullable RecordSet records, int exceededRowLimit, int selectionBytes) {
+  record FetchOutcome(@Nullable RecordSet records, int exceededRowLimit, int selectionBytes) {
     int estimateBytes() {
       return Math.clamp(
           ENTRY_OVERHEAD_BYTES
@@ -79,10 +79,11 @@ final class RecordCache {
   private final Map<String, State> states = new ConcurrentHashMap<>();
 
   /** The other queries that wait for each running fetch. Confined to the event loop. */
-  private final Map<Key, List<Consumer<@Nullable Entry>>> fetchWaiters = new HashMap<>();
+  private final Map<RecordKey, List<Consumer<@Nullable FetchOutcome>>> fetchWaiters =
+      new HashMap<>();
 
   /** Created with the first state, since most peers never coordinate. */
-  private volatile @Nullable Cache<Key, Entry> entries;
+  private volatile @Nullable Cache<RecordKey, FetchOutcome> entries;
 
   private volatile Manifests manifests = Manifests.EMPTY;
 
@@ -105,12 +106,12 @@ final class RecordCache {
         : replaceState(peer, id, manifestRevision);
   }
 
-  @Nullable Entry findEntry(Key key) {
+  @Nullable FetchOutcome findEntry(RecordKey key) {
     return getEntries().getIfPresent(key);
   }
 
   /** Keeps the records of {@code key} if {@code entry} has none. */
-  void putEntry(Key key, Entry entry) {
+  void putEntry(RecordKey key, FetchOutcome entry) {
     getEntries()
         .asMap()
         .compute(
@@ -122,18 +123,18 @@ final class RecordCache {
                 return null;
               }
               return entry.records == null && previous != null && previous.records != null
-                  ? new Entry(previous.records, entry.exceededRowLimit, entry.selectionBytes)
+                  ? new FetchOutcome(previous.records, entry.exceededRowLimit, entry.selectionBytes)
                   : entry;
             });
   }
 
   /** Returns the waiters of each running fetch that other queries may join. On the event loop. */
-  Map<Key, List<Consumer<@Nullable Entry>>> getFetchWaiters() {
+  Map<RecordKey, List<Consumer<@Nullable FetchOutcome>>> getFetchWaiters() {
     return fetchWaiters;
   }
 
   long getByteCount() {
-    Cache<Key, Entry> cache = entries;
+    Cache<RecordKey, FetchOutcome> cache = entries;
     return cache == null ? 0 : cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
@@ -210,16 +211,16 @@ final class RecordCache {
     getEntries().invalidateAll(state.keys);
   }
 
-  private Cache<Key, Entry> getEntries() {
+  private Cache<RecordKey, FetchOutcome> getEntries() {
     return Objects.requireNonNull(entries);
   }
 
-  private Cache<Key, Entry> createEntries() {
+  private Cache<RecordKey, FetchOutcome> createEntries() {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .scheduler(Scheduler.systemScheduler())
         .maximumWeight(maxBytes)
-        .weigher((Key _, Entry entry) -> entry.estimateBytes())
+        .weigher((RecordKey _, FetchOutcome entry) -> entry.estimateBytes())
         .expireAfterAccess(MAX_IDLE_DURATION)
         .evictionListener(
             (key, _, _) -> {

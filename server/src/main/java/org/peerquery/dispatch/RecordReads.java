@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.dispatch.RecordCache.Entry;
-import org.peerquery.dispatch.RecordCache.Key;
+import org.peerquery.dispatch.RecordCache.FetchOutcome;
+import org.peerquery.dispatch.RecordCache.RecordKey;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
@@ -83,12 +83,12 @@ final class RecordReads {
       this.missingCount = fetches.size();
     }
 
-    Key createKey(int fetchIndex) {
-      return new Key(state, fetches.get(fetchIndex).getKey());
+    RecordKey createKey(int fetchIndex) {
+      return new RecordKey(state, fetches.get(fetchIndex).getKey());
     }
 
     /** Returns whether {@code entry} has the records of the fetch at {@code fetchIndex}. */
-    boolean offerEntry(int fetchIndex, @Nullable Entry entry) {
+    boolean offerEntry(int fetchIndex, @Nullable FetchOutcome entry) {
       if (entry == null) {
         return false;
       }
@@ -123,7 +123,7 @@ final class RecordReads {
   private record Miss(
       Read read,
       int fetchIndex,
-      Key key,
+      RecordKey key,
       RecordRequest request,
       Map<SemiJoin, Integer> missingFilters) {}
 
@@ -159,7 +159,7 @@ final class RecordReads {
     }
     Read read = new Read(member, plan, fetches, state);
     for (int index = 0; index < fetches.size(); index++) {
-      Key key = read.createKey(index);
+      RecordKey key = read.createKey(index);
       if (!read.offerEntry(index, cache.findEntry(key))) {
         screenMiss(read, index, key);
       }
@@ -198,12 +198,12 @@ final class RecordReads {
   /** Returns the fetches to send, without those that another query has sent. On the event loop. */
   List<MemberRequest> startFetches() {
     List<MemberRequest> requests = new ArrayList<>();
-    Map<Key, List<Consumer<@Nullable Entry>>> running = cache.getFetchWaiters();
+    Map<RecordKey, List<Consumer<@Nullable FetchOutcome>>> running = cache.getFetchWaiters();
     // The others must not wait for a silent member as long as such a query does.
     boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
     for (Fetch fetch : fetchesToSend) {
-      Key key = fetch.miss.key;
-      List<Consumer<@Nullable Entry>> waiters = running.get(key);
+      RecordKey key = fetch.miss.key;
+      List<Consumer<@Nullable FetchOutcome>> waiters = running.get(key);
       if (waiters != null) {
         dispatch.counters().sharedFetches.increment();
         waiters.add(entry -> handleSharedEntry(fetch, entry));
@@ -228,7 +228,7 @@ final class RecordReads {
   /**
    * Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty.
    */
-  private void screenMiss(Read read, int fetchIndex, Key key) {
+  private void screenMiss(Read read, int fetchIndex, RecordKey key) {
     RecordRequest request = read.fetches.get(fetchIndex).createRequest();
     Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
     DataSummary summary = read.member.summary();
@@ -240,7 +240,8 @@ final class RecordReads {
       read.misses.add(miss);
       return;
     }
-    Entry empty = new Entry(request.readRecords(List.of()), 0, encodeSelection(request).length);
+    FetchOutcome empty =
+        new FetchOutcome(request.readRecords(List.of()), 0, encodeSelection(request).length);
     cache.putEntry(key, empty);
     read.offerEntry(fetchIndex, empty);
   }
@@ -256,11 +257,11 @@ final class RecordReads {
   }
 
   /** Returns the action that passes an outcome to the waiters. The dispatch's end passes null. */
-  private Consumer<@Nullable Entry> shareFetch(Key key) {
-    List<Consumer<@Nullable Entry>> waiters = new ArrayList<>(0);
+  private Consumer<@Nullable FetchOutcome> shareFetch(RecordKey key) {
+    List<Consumer<@Nullable FetchOutcome>> waiters = new ArrayList<>(0);
     cache.getFetchWaiters().put(key, waiters);
     boolean[] isPublished = {false};
-    Consumer<@Nullable Entry> publisher =
+    Consumer<@Nullable FetchOutcome> publisher =
         entry -> {
           if (!isPublished[0]) {
             isPublished[0] = true;
@@ -272,7 +273,7 @@ final class RecordReads {
     return publisher;
   }
 
-  private MemberRequest createRequest(Fetch fetch, Consumer<@Nullable Entry> publisher) {
+  private MemberRequest createRequest(Fetch fetch, Consumer<@Nullable FetchOutcome> publisher) {
     dispatch.counters().fetches.increment();
     return new MemberRequest(
         fetch.miss.read.member,
@@ -291,7 +292,7 @@ final class RecordReads {
   }
 
   /** Returns the entry for the cache, or null if {@code result} says nothing about its state. */
-  private @Nullable Entry handleReply(Fetch fetch, SubqueryResult result) {
+  private @Nullable FetchOutcome handleReply(Fetch fetch, SubqueryResult result) {
     Miss miss = fetch.miss;
     Read read = miss.read;
     UnreachedReason failure = result.failure();
@@ -323,8 +324,8 @@ final class RecordReads {
       }
     }
     RecordSet records = failure == null ? readRecords(miss, result) : null;
-    Entry entry =
-        new Entry(
+    FetchOutcome entry =
+        new FetchOutcome(
             records,
             records == null ? rowLimit : 0,
             Objects.requireNonNull(fetch.target.selection()).length);
@@ -344,7 +345,7 @@ final class RecordReads {
   }
 
   /** A failure of the other query's fetch, such as its timeout, need not be this one's. */
-  private void handleSharedEntry(Fetch fetch, @Nullable Entry entry) {
+  private void handleSharedEntry(Fetch fetch, @Nullable FetchOutcome entry) {
     Read read = fetch.miss.read;
     if (!read.isPending() || acceptEntry(fetch.miss, entry)) {
       return;
@@ -357,7 +358,7 @@ final class RecordReads {
   }
 
   /** Returns whether {@code entry} serves {@code miss}. The last one starts the evaluation. */
-  private boolean acceptEntry(Miss miss, @Nullable Entry entry) {
+  private boolean acceptEntry(Miss miss, @Nullable FetchOutcome entry) {
     Read read = miss.read;
     boolean isServed = read.offerEntry(miss.fetchIndex, entry);
     if (read.missingCount == 0 && read.isPending()) {

@@ -15,7 +15,6 @@ import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.lookup.ColumnAccess;
 import org.peerquery.storage.lookup.Lookup;
-import org.peerquery.storage.scheduler.WorkBudget;
 
 /** Reads the tables for one task. Small results go to its {@link SharedRows}. */
 final class RowFetcher {
@@ -24,16 +23,16 @@ final class RowFetcher {
   private static final int SHARED_BYTES_PER_KEY = 1024;
 
   private final CompiledSubquery subquery;
-  private final WorkBudget budget;
+
   private final TableReader reader;
 
   private final SharedRows sharedRows;
   private final Map<Lookup, ScanIndex> scanIndexes = new HashMap<>(0);
 
-  RowFetcher(CompiledSubquery subquery, WorkBudget budget, TableReader reader, long sharedBytes) {
+  RowFetcher(CompiledSubquery subquery, TableReader reader, long sharedBytes) {
     this.sharedRows = new SharedRows(sharedBytes);
     this.subquery = subquery;
-    this.budget = budget;
+
     this.reader = reader;
   }
 

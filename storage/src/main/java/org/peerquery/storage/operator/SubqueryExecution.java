@@ -39,7 +39,7 @@ public final class SubqueryExecution {
     this.merged = subquery.getMergedGoals();
     this.task =
         new TaskState(
-            new RowFetcher(subquery, budget, reader, memoryLimit / 4),
+            new RowFetcher(subquery, reader, memoryLimit / 4),
             budget,
             new ResultCollector(selection, merged.goals().length, memoryLimit, budget));
   }
