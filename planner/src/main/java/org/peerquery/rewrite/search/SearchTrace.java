@@ -269,6 +269,8 @@ public final class SearchTrace {
   }
 
   public long estimateBytes() {
-    return (long) ENTRY_BYTES * size + Integer.BYTES * firstEntries.length + goals.estimateBytes();
+    return (long) ENTRY_BYTES * size
+        + (long) Integer.BYTES * firstEntries.length
+        + goals.estimateBytes();
   }
 }
