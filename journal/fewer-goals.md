@@ -57,8 +57,11 @@ and each goal went to both: 1,146 nodes for 853. They are now 864.
 ## One graph
 
 Queries that read a record had a second compiled graph with an eighth of the heap, and 77% of those of `irregular` used it. With the record rules for all queries, the others needed
-0.3% more rewritings on `workloads`, 0.04% on `hard`, and 1% fewer on `extreme`. The belief that lookup variants would double the goals was wrong: the variant without the record
+0.3% more rewritings on `workloads`, 0.04% on `hard`, and 1% fewer on `extreme`. Lookup variants with a record do not double the goals, since the variant without it
 contains the other at once. The second graph is gone; 61f0a5ce has it last.
+
+Those counts hid a regression, which only the comparison of answers showed: one of 60 queries on `extreme` became `partial`. The variants had doubled the cases
+inside one unfolding for each lookup, past its work limit. A goal that reads no record now unfolds without them (`RecordVariants`).
 
 ## The budget
 

@@ -17,8 +17,16 @@ import org.peerquery.model.Select;
  * @param select has one output for each extended target column, and NULL where a choice applies
  */
 public record KeyedRule(int targetTableIndex, int line, Select select, List<Choice> choices) {
+  /** Follows the label of a lookup row's key, which ends in ')', in the variant with its record. */
+  static final String RECORD_SUFFIX = "#record";
+
   public KeyedRule {
     choices = List.copyOf(choices);
+  }
+
+  /** A mapping's own labels have each '#' doubled, so none of them ends like this. */
+  public static boolean isRecordVariant(String keyLabel) {
+    return keyLabel.endsWith(")" + RECORD_SUFFIX);
   }
 
   /** Lists the outputs of {@code select}, followed by the alternatives of each choice. */

@@ -152,10 +152,19 @@ public final class AnchorRule {
       if (relayed != null && relayed.getAnchorIndex() == getAnchorIndex()) {
         transfer.copyUnfoldings(relayed.transferFactor(factor, workspace));
       } else {
-        transition.unfoldFactor(factor, rules, transfer, workspace);
+        transition.unfoldFactor(factor, selectRules(factor), transfer, workspace);
       }
     }
     return transfer;
+  }
+
+  private RuleSet selectRules(Factor factor) {
+    if (rule != null && RecordVariants.isVariant(rule)) {
+      return rules;
+    }
+    RuleSet selected = transition.selectRules(factor.getGoal());
+    RuleSet.SoleRule anchorRule = rules.anchorRule();
+    return anchorRule == null ? selected : selected.withAnchorRule(anchorRule);
   }
 
   /** Returns the index of the body's table that becomes the new anchor, or -1. */

@@ -62,7 +62,7 @@ public final class CompiledPeer {
     storedFactors = new FactorTable(extended, storedRules, conversions);
     storedTransition =
         new Transition(
-            factors, storedRules, getCodeRules(Set.of()), storedFactors, null, () -> null);
+            factors, storedRules, getCodeRules(Set.of()), storedFactors, null, null, () -> null);
   }
 
   public String getName() {

@@ -34,13 +34,14 @@ final class OnlyRules {
    * By {@code ONLY} rule, the columns outside which a relayed rule yields each of its rows, or null
    * if no relayed rule does.
    */
-  private final Map<CompiledRule, @Nullable BitSet> addedColumns = new IdentityHashMap<>(4);
+  private final IdentityHashMap<CompiledRule, @Nullable BitSet> addedColumns =
+      new IdentityHashMap<>(4);
 
   /**
    * By rule, the index among the relayed rules of its table of one with the same required body, and
    * the same cells outside {@link #addedColumns}.
    */
-  private final Map<CompiledRule, Integer> relayedIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledRule, Integer> relayedIndexes = new IdentityHashMap<>();
 
   /** {@code compiledRules} has the compiled forms of each of {@code rules}. */
   OnlyRules(List<KeyedRule> rules, List<List<CompiledRule>> compiledRules) {
@@ -83,7 +84,7 @@ final class OnlyRules {
       long required = own.getFirst().requiredTables();
       if (required == closest.getFirst().requiredTables()
           && IntStream.range(0, entries.length)
-              .allMatch(entry -> (required >> entry & 1) == 0 || entries[entry] == entry)) {
+              .allMatch(entry -> ((required >> entry) & 1) == 0 || entries[entry] == entry)) {
         relayedIndexes.put(own.getFirst(), relayedIndexes.get(closest.getFirst()));
       }
     }
