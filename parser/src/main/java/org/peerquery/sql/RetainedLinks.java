@@ -135,16 +135,18 @@ public final class RetainedLinks {
       if (!isIntact(original)) {
         return;
       }
-      boolean needsTarget =
-          !isIntact(bindText(text, ends, name, text.source(), graph.getLayout(ends.target())));
-      boolean needsSource =
-          !needsTarget
-              || !isIntact(
-                  bindText(text, ends, name, graph.getLayout(ends.source()), text.target()));
+      Layout source = graph.getLayout(ends.source());
+      Layout target = graph.getLayout(ends.target());
+      boolean needsSource = !source.equals(text.source());
+      boolean needsTarget = !target.equals(text.target());
+      if (needsSource && needsTarget) {
+        needsTarget = !isIntact(bindText(text, ends, name, text.source(), target));
+        needsSource = !needsTarget || !isIntact(bindText(text, ends, name, source, text.target()));
+      }
       if (needsSource && Objects.requireNonNull(original.mapping()).networkScope()) {
         return;
       }
-      if (needsSource && !text.source().equals(graph.getLayout(ends.source()))) {
+      if (needsSource) {
         addGeneration(neededSources, name, ends.source(), text.source(), version.getAsLong());
       }
       if (needsTarget) {
@@ -322,13 +324,17 @@ public final class RetainedLinks {
   private static FittedMapping compileBinding(Binding binding) {
     Text text = binding.text();
     Endpoints ends = binding.ends();
+    // Queries wait for this, and a comparison with the same layouts would parse the text twice.
+    boolean hasOwnLayouts =
+        binding.source().equals(text.source()) && binding.target().equals(text.target());
     FittedMapping fitted =
         MappingParser.fitMapping(
             binding.name(),
             text.sql(),
             ends,
             peer -> peer.equals(ends.source()) ? binding.source() : binding.target(),
-            peer -> peer.equals(ends.source()) ? text.source() : text.target());
+            peer ->
+                hasOwnLayouts ? null : peer.equals(ends.source()) ? text.source() : text.target());
     Mapping mapping = fitted.mapping();
     return mapping == null
             || text.allowsAmbiguousKeys()
