@@ -33,16 +33,17 @@ A voter of the previous release still drops them. If 12 MiB of history are repla
 
 ## Results
 
-30 generated members on a shared machine, 10 queries a second for 8 s after each rename. One run each, at a load average near 60 before and over 100 after. No answer was wrong.
+30 generated members on a shared machine, 10 queries a second for 8 s after each rename. One run each, at a load average near 60. No answer was wrong.
 
 | Renamed at | Build | Covered; `layout_changed` in one answer | Answers that list a healthy member | 503 |
 | --- | --- | --- | --- | --- |
 | The hub, 13 links | 597893b4 | 0; 30 | 75 of 75 | 0 |
-| | Now | 28; 1 | 0 of 54 | 12, all in the first 2.5 s |
+| | Now | 28; 1 | 0 of 63 | 0 |
 | A member with 4 links | 597893b4 | 0; 30 | 67 of 68 | 0 |
-| | Now | 28; 1 | 0 of 85 | 0 |
+| | Now | 28; 1 | 0 of 83 | 0 |
 
-The 503s were timeouts while the coordinators loaded the new version. The run without a fault had one too, so the load and the larger graph are not told apart.
+The first build parsed each broken mapping four times for its links. At a load average over 100, the coordinators then needed about 3 s for the version after the hub's rename, and 12 of 54 and 17 of 82 queries got 503.
+It now parses it once, and the slowest answers took 0.7 s. The load had fallen too, so the two causes are not told apart. No network of over 36 members was tried.
 
 `RetainedLayoutTest` renames and repairs at random in six members, and compares each asker's rows with the first version's and with the reference evaluator. 60 seeds passed.
 It found the remaining gap: if both ends of a mapping have changed and it is repaired, no text fits one old and one new layout. Continuing in the neighbour's old layout would need the history of the neighbour's neighbours, and was not built.

@@ -36,12 +36,6 @@ import org.peerquery.transport.Member;
 
 /** Changes layouts at the registry's validator, and asks the resulting graph in one process. */
 final class RetainedLayoutTest {
-  private static final String CODED_SCHEMA =
-      """
-      CREATE TABLE item (%s TEXT, code TEXT);
-      CREATE TABLE kind (code TEXT, name TEXT);
-      """;
-
   private final MappingValidator validator = new MappingValidator(new LintGraphValidator());
   private final SortedMap<String, CaseFile.Peer> peers = new TreeMap<>();
   private final Map<String, String> titleColumns = new TreeMap<>();
@@ -252,7 +246,10 @@ final class RetainedLayoutTest {
     savePeer(
         peer,
         new CaseFile.Peer(
-            CODED_SCHEMA.formatted(titleColumn) + rowSql, "tables: all\ncode_tables: [kind]"));
+            "CREATE TABLE item (%s TEXT, code TEXT); CREATE TABLE kind (code TEXT, name TEXT);"
+                    .formatted(titleColumn)
+                + rowSql,
+            "tables: all\ncode_tables: [kind]"));
   }
 
   private void savePeer(String name, CaseFile.Peer peer) {
