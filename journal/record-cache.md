@@ -32,8 +32,10 @@ The counts do not depend on that load. Other work on the planner and the answers
 | Record cache and one hop, without semi-join filters | 42 | 59.3 | 23.1 | 1.5 | 26.6 |
 | With semi-join filters | 37 | 54.1 | 27.9 | 0.9 | 17.5 |
 | Live, before | 72 | 86.7 | 24.8 | 10.2 | 38.6 |
+| Live, with the record cache, at about half that load average | 30 | 85.9 | 26.1 | 5.9 | 46.3 |
 
 The JVMs were still compiling, and the coordinators spent about as much on the search as on all execution. In the last snapshot run, 173 of 223,081 candidates needed their assembled subquery.
+Live members gained no CPU time. They got twice as many requests as snapshots: they have no semi-join filters, each commit drops their records, and each coordinator now misses by itself.
 The cache and the single hop were not measured apart, since the old cache lived in the hop.
 
 In a profile of the second row, the summaries' screen took 1.5% of a coordinator's CPU time, planning fetches 1.4%, and evaluating records 10%. A fetch took about 1 ms at its member:
@@ -54,6 +56,12 @@ are mostly busy database servers. In a history check on a saturated machine, one
 
 **Connecting a coordinator to all members.** A test with hundreds of live peers in one process ran out of file descriptors. Only the owners of snapshots need the connection.
 That exposed an older gap: a coordinator learned of manifests only from its queries, so its first ones had no summaries.
+
+## History checks
+
+Three runs with snapshots on 12 peers found no wrong row, version or state in 25,429 answers. They had 33, 14 and 42 violations of promise 4, nearly all peers that timed out without a fault.
+Each episode that was examined lay in the seconds in which a coordinator or all voters restarted, at a load average of 40 to 140. The code before this change, run beside the third, had 12 of the same kind
+while one coordinator restarted; the third run had lost both. Whether the cold record path makes this worse is not known. A coordinator's warm-up does not run it.
 
 ## The live sweep
 
