@@ -154,7 +154,7 @@ final class OnlyRules {
    * @param anchorRule one of {@code rules}, or null if {@code factor} has no anchor
    */
   boolean needsRule(Factor factor, @Nullable CompiledRule anchorRule, RuleSet rules) {
-    return anchorRule != null && addedColumns.containsKey(anchorRule)
+    return (anchorRule != null && addedColumns.containsKey(anchorRule))
         ? addsAnchorRows(factor, anchorRule)
         : addsOtherRows(factor, rules);
   }
@@ -165,7 +165,7 @@ final class OnlyRules {
    */
   int findRelayedIndex(Factor factor, CompiledRule anchorRule, RuleSet rules) {
     Integer index = relayedIndexes.get(anchorRule);
-    return index == null || addsAnchorRows(factor, anchorRule) || addsOtherRows(factor, rules)
+    return (index == null || addsAnchorRows(factor, anchorRule) || addsOtherRows(factor, rules))
         ? -1
         : index;
   }
