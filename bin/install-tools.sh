@@ -28,10 +28,10 @@ install_system_packages() {
   fi
 }
 
-# Usage: install_conda_package DIRECTORY_NAME PACKAGE
+# Usage: install_conda_package DIRECTORY_NAME PACKAGE...
 install_conda_package() {
-  echo "peerquery: installing $2 in $tool_directory/$1" >&2
-  micromamba create -q -y -p "$tool_directory/$1" --override-channels -c conda-forge "$2" >&2
+  echo "peerquery: installing ${*:2} in $tool_directory/$1" >&2
+  micromamba create -q -y -p "$tool_directory/$1" --override-channels -c conda-forge "${@:2}" >&2
 }
 
 # After a failure, java-home.sh lists the other ways to get a JDK.
@@ -55,7 +55,7 @@ has_node_20() {
 
 # Adds the tools that an earlier run installed to PATH.
 use_installed_tools() {
-  export PATH=$tool_directory/node/bin:$PATH:$tool_directory/mysql/bin
+  export PATH=$tool_directory/node/bin:$PATH:$tool_directory/mysql/bin:$tool_directory/python-lint/bin
 }
 
 # The tests start their own database servers and browser.
@@ -82,6 +82,7 @@ install_test_tools() {
     has_node_20 || install_conda_package node nodejs=20
     # Debian has no MySQL server. Its mysqld is a link to MariaDB's, which the tests ignore.
     [ -x "$tool_directory/mysql/bin/mysqld" ] || install_conda_package mysql mysql-server
+    [ -x "$tool_directory/python-lint/bin/mypy" ] || install_conda_package python-lint ruff=0.16 mypy=2.3
     hash -r
   fi
   if ! has_node_20; then

@@ -27,3 +27,5 @@ Nothing is assumed about layouts or data: the fetched rows are a part of the mem
 ## Checks
 
 The in-process dispatcher of the case files and random networks evaluates each subquery both ways, and compares the rows. It passed 2,500 random networks in its first run.
+A later run of 8,000 networks failed that comparison five times, always for a count. The counts were equal, but their encodings were not: which distinct value shares the row with the
+number depends on the order of the rows, and the marker for a row without a record depends on which subsumed rows were dropped. The test now compares the rows that are counted.

@@ -89,7 +89,11 @@ final class LocalDispatcher implements Dispatcher {
       SubqueryResult translated =
           result.failure() == null ? translateRecords(subquery, received, deadline) : null;
       if (translated != null) {
-        assertSameRows(subquery, received, translated, results.getLast());
+        if (received.count() == null) {
+          assertSameRows(subquery, received, translated, results.getLast());
+        } else {
+          assertSameCountedRows(subquery, received, deadline);
+        }
         results.set(results.size() - 1, translated.withStateId(result.stateId()));
       }
     }
@@ -128,6 +132,20 @@ final class LocalDispatcher implements Dispatcher {
       recordSets.add(records);
     }
     return RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, deadline);
+  }
+
+  /**
+   * One count has several encodings, which depend on the order of the rows and on the subsumed
+   * ones. The rows that are counted must be the same.
+   */
+  private void assertSameCountedRows(PeerSubquery subquery, Selection count, Deadline deadline) {
+    Selection rows = new Selection(count.filters(), null, Integer.MAX_VALUE / 2);
+    SubqueryResult translated = translateRecords(subquery, rows, deadline);
+    SubqueryResult expected =
+        evaluateSubquery(subquery.peer(), subquery.peer(), subquery.subquery(), rows, deadline);
+    if (translated != null && expected.failure() == null) {
+      assertSameRows(subquery, rows, translated, expected);
+    }
   }
 
   /** Pages that end early can differ, since each side may omit subsumed rows. */
