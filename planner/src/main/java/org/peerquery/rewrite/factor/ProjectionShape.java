@@ -52,6 +52,8 @@ public final class ProjectionShape {
   }
 
   /**
+   * The features of one unfolding.
+   *
    * @param parts none if a strict column is lost
    * @param isComplete false if a limit made a column NULL
    */
