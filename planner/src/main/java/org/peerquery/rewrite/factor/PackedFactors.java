@@ -203,6 +203,7 @@ public final class PackedFactors {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal") // The entries live only in this process.
   public synchronized void addVerdict(long firstKey, long secondKey, Cover verdict) {
     long[] entries = verdicts;
     if (3 * ++verdictCount > entries.length) {
