@@ -85,6 +85,8 @@ public final class DomainPushdown {
                 parsed -> new Domain[parsed.segments().size() - 1]),
             parse.placeholderIndex(),
             domain);
+      } else if (call.function() == ValueFunction.OneWay.CONCAT) {
+        pushConcatenatedPoints(Concatenation.splitCall(call), domain);
       } else if (!pushReformattedPoints(call, domain)) {
         for (int index = 0; index < call.getArgumentCount(); index++) {
           Domain preimage = findArgumentDomain(call, index, domain);
@@ -92,6 +94,16 @@ public final class DomainPushdown {
             narrowTerm(call.getArgument(index), preimage);
           }
         }
+      }
+    }
+  }
+
+  private void pushConcatenatedPoints(Concatenation concatenation, Domain domain) {
+    List<Object> points = domain.getPoints();
+    for (int index = 0; points != null && index < concatenation.arguments().size(); index++) {
+      Domain preimage = concatenation.findArgumentDomain(index, points);
+      if (preimage != null) {
+        narrowTerm(concatenation.arguments().get(index), preimage);
       }
     }
   }

@@ -183,12 +183,33 @@ public final class OutputSources {
     collectInvertibleVariables(term, variables);
     List<Source> sources = new ArrayList<>(1);
     for (int variable : variables) {
+      // A preimage combines the parts of equal texts, so renaming must keep distinct ones distinct.
+      if (countParsedCalls(renameVariables(term, variable)) < countParsedCalls(term)) {
+        return List.of();
+      }
       Source source = findSource(term, variable, part);
       if (source != null) {
         sources.add(source);
       }
     }
     return sources;
+  }
+
+  /** Returns the number of distinct calls in {@code term} that {@code PARSE_TEXT} reads. */
+  private static int countParsedCalls(Term term) {
+    Set<Term> calls = new LinkedHashSet<>();
+    collectParsedCalls(term, calls);
+    return calls.size();
+  }
+
+  private static void collectParsedCalls(Term term, Set<Term> calls) {
+    if (term instanceof Term.Call call) {
+      if (call.function() instanceof ValueFunction.ParseText
+          && call.getArgument(0) instanceof Term.Call) {
+        calls.add(call.getArgument(0));
+      }
+      call.arguments().forEach(argument -> collectParsedCalls(argument, calls));
+    }
   }
 
   /** A code list is long, and a column of codes has nearly every value that a filter asks for. */

@@ -43,16 +43,9 @@ record WordSource(Set<Term> terms, String literals) {
    */
   private static @Nullable List<String> splitCall(Term.Call call, List<Term> arguments) {
     if (call.function() == ValueFunction.OneWay.CONCAT) {
-      List<String> segments = new ArrayList<>(List.of(""));
-      for (Term part : call.arguments()) {
-        if (part instanceof Term.Constant(String text)) {
-          segments.add(segments.removeLast() + text);
-        } else {
-          arguments.add(part);
-          segments.add("");
-        }
-      }
-      return segments;
+      Concatenation concatenation = Concatenation.splitCall(call);
+      arguments.addAll(concatenation.arguments());
+      return concatenation.segments();
     }
     arguments.addAll(call.arguments());
     return switch (call.function()) {

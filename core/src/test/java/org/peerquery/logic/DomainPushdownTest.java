@@ -54,6 +54,50 @@ class DomainPushdownTest {
   }
 
   @Test
+  void keepsEveryArgumentOfRandomConcatenations() {
+    Random random = new Random(2);
+    int narrowedCount = 0;
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      Object[] values = {drawMarkedText(random), drawMarkedText(random), drawMarkedText(random)};
+      List<Term> operands = new ArrayList<>();
+      for (int count = 2 + random.nextInt(5); count > 0; count--) {
+        operands.add(
+            random.nextBoolean()
+                ? new Term.Variable(random.nextInt(values.length))
+                : new Term.Constant(drawMarkedText(random)));
+      }
+      Term term = new Term.Call(OneWay.CONCAT, operands);
+      Domain domain = Domain.ofPoints(List.of(Terms.evaluateTerm(term, values), drawText(random)));
+      Domain[] domains = new Domain[values.length];
+      DomainPushdown.pushDomain(term, domain, domains);
+      for (int index = 0; index < values.length; index++) {
+        if (domains[index] != null) {
+          narrowedCount++;
+          assertThat(domains[index].contains(values[index]))
+              .as("%s in %s for %s", term, domain, values[index])
+              .isTrue();
+        }
+      }
+    }
+    assertThat(narrowedCount).isGreaterThan(500);
+  }
+
+  @Test
+  void splitsAConcatenatedNameAtEachSeparator() {
+    Term term =
+        new Term.Call(
+            OneWay.CONCAT,
+            List.of(
+                parsePart(SURNAME_FIRST, 1), new Term.Constant(" "), parsePart(SURNAME_FIRST, 0)));
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(term, Domain.ofPoints(List.of("Carl Emil Bach")), domains);
+
+    assertThat(domains[0].getPoints())
+        .contains("Bach, Carl Emil", "Emil Bach, Carl")
+        .hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
   void passesAPatternThroughAReorderedName() {
     Domain[] domains = new Domain[1];
     DomainPushdown.pushDomain(
@@ -123,6 +167,11 @@ class DomainPushdownTest {
       fragments.add(FRAGMENTS.get(random.nextInt(FRAGMENTS.size())));
     }
     return String.join("", fragments);
+  }
+
+  /** Returns a text in NFC that sometimes starts with a combining mark. */
+  private static String drawMarkedText(Random random) {
+    return (random.nextInt(8) == 0 ? "\u0308" : "") + drawText(random);
   }
 
   private static String swapCase(String text) {
