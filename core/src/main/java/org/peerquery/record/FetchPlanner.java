@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.Prefixes;
@@ -37,10 +39,16 @@ final class FetchPlanner {
     }
   }
 
-  /** What the filters imply for one feature. {@code conditions} is null if no tuple passes. */
-  private record Screening(int filterCount, @Nullable List<Condition> conditions) {}
+  /**
+   * What the filters imply for one feature.
+   *
+   * @param conditions null if no tuple passes
+   * @param conversions the filters on converted cells of one row, before their inversion
+   */
+  private record Screening(
+      int filterCount, @Nullable List<Condition> conditions, List<Condition> conversions) {}
 
-  private static final Screening UNFILTERED = new Screening(0, List.of());
+  private static final Screening UNFILTERED = new Screening(0, List.of(), List.of());
   private static final Comparator<Condition> CONDITION_ORDER =
       Comparator.<Condition>comparingInt(condition -> condition.source().path().getId())
           .thenComparingInt(condition -> condition.source().column());
@@ -51,7 +59,9 @@ final class FetchPlanner {
   private final OutputSources.SourceTest test;
   private final @Nullable Screening[] screenings;
   private final List<RecordFetch> fetches = new ArrayList<>(1);
-  private final Map<List<Integer>, RecordFetch> fetchesByFeatures = new HashMap<>();
+
+  /** A null value stands for features whose filters no record passes. */
+  private final Map<List<Integer>, @Nullable RecordFetch> fetchesByFeatures = new HashMap<>();
 
   FetchPlanner(
       RecordSchema schema,
@@ -69,11 +79,18 @@ final class FetchPlanner {
   @Nullable List<RecordFetch> listFetches(List<int[]> goals) {
     for (int[] goal : goals) {
       List<Integer> filteredFeatures = listFilteredFeatures(goal);
-      if (filteredFeatures != null) {
-        RecordFetch fetch = fetchesByFeatures.computeIfAbsent(filteredFeatures, this::findFetch);
-        if (fetch == null) {
+      if (filteredFeatures == null) {
+        continue;
+      }
+      if (!fetchesByFeatures.containsKey(filteredFeatures)) {
+        List<Condition> conditions = listConditions(filteredFeatures);
+        if (conditions != null && conditions.isEmpty()) {
           return null;
         }
+        fetchesByFeatures.put(filteredFeatures, conditions == null ? null : findFetch(conditions));
+      }
+      RecordFetch fetch = fetchesByFeatures.get(filteredFeatures);
+      if (fetch != null) {
         fetch.addGoal(goal, features);
       }
     }
@@ -97,20 +114,66 @@ final class FetchPlanner {
     return filterCount < filters.size() ? null : filtered;
   }
 
-  private @Nullable RecordFetch findFetch(List<Integer> filteredFeatures) {
+  /** Returns null if no record passes the filters of {@code filteredFeatures}. */
+  private @Nullable List<Condition> listConditions(List<Integer> filteredFeatures) {
     List<Condition> conditions = new ArrayList<>();
+    Map<Long, List<Condition>> conversionsByRow = new HashMap<>(0);
     for (int feature : filteredFeatures) {
       List<Condition> own = getScreening(feature).conditions();
       conditions.addAll(own == null ? List.of() : own);
+      for (Condition conversion : getScreening(feature).conversions()) {
+        conversionsByRow
+            .computeIfAbsent(conversion.getRowId(), _ -> new ArrayList<>(2))
+            .add(conversion);
+      }
     }
-    if (conditions.isEmpty()) {
-      return null;
+    for (List<Condition> conversions : conversionsByRow.values()) {
+      if (conversions.size() > 1 && !invertConversions(conversions, conditions)) {
+        return null;
+      }
     }
+    return conditions;
+  }
+
+  /**
+   * Inverts the {@code conversions} of one row together. A surname and a forename that are parsed
+   * from one column give its value, but each by itself only a pattern. Such a value replaces the
+   * {@code conditions} that start at its column. Returns false if no row has it.
+   */
+  private boolean invertConversions(List<Condition> conversions, List<Condition> conditions) {
+    Condition first = conversions.getFirst();
+    JoinPath path = first.source().path();
+    @Nullable Domain[] preimages = new Domain[schema.getColumnCount(path.getTableIndex())];
+    DomainPushdown.pushConstraints(
+        conversions.stream()
+            .map(each -> new Constraint.Member(each.term(), each.domain()))
+            .toList(),
+        preimages);
+    for (int column = 0; column < preimages.length; column++) {
+      Domain preimage = preimages[column];
+      if (preimage == null || preimage.getPoints() == null) {
+        continue;
+      }
+      if (preimage.isEmpty() || test.excludesDomain(path.getTableIndex(), column, preimage)) {
+        return false;
+      }
+      var source = new RecordFactor.SlotSource(first.source().atomIndex(), path, column);
+      conditions.removeIf(
+          each -> each.getRowId() == first.getRowId() && each.source().equals(source));
+      conditions.add(
+          new Condition(
+              first.feature(), source, new Term.Variable(column), preimage, isSelective(preimage)));
+    }
+    return true;
+  }
+
+  private RecordFetch findFetch(List<Condition> conditions) {
     if (conditions.size() > 1 && conditions.stream().anyMatch(Condition::isSelective)) {
       conditions.removeIf(condition -> !condition.isSelective());
     }
     Locator locator =
-        createLocator(features.get(filteredFeatures.getFirst()).factor().getAnchor(), conditions);
+        createLocator(
+            features.get(conditions.getFirst().feature()).factor().getAnchor(), conditions);
     for (RecordFetch fetch : fetches) {
       if (fetch.getLocator().equals(locator)) {
         return fetch;
@@ -151,17 +214,26 @@ final class FetchPlanner {
   private Screening screenFeature(int feature) {
     int filterCount = 0;
     List<Condition> conditions = new ArrayList<>(0);
+    List<Condition> conversions = new ArrayList<>(0);
     for (RecordFeature.Cell cell : features.get(feature).cells()) {
       for (Selection.Filter filter : filters) {
         if (filter.column() == cell.column()) {
           filterCount++;
           if (!addConditions(feature, cell, filter.domain(), conditions)) {
-            return new Screening(filterCount, null);
+            return new Screening(filterCount, null, List.of());
+          }
+          // The joint inversion is not memoized, so a list of values takes no part in it.
+          Term term = cell.conversion().term();
+          if (filters.size() > 1
+              && term instanceof Term.Call
+              && !hasCodeList(term)
+              && filter.domain().intervals().size() == 1) {
+            addConvertedCondition(feature, cell, filter.domain(), conversions);
           }
         }
       }
     }
-    return filterCount == 0 ? UNFILTERED : new Screening(filterCount, conditions);
+    return filterCount == 0 ? UNFILTERED : new Screening(filterCount, conditions, conversions);
   }
 
   /** Returns false if no value of {@code cell} lies in {@code domain}. */
