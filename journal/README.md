@@ -43,7 +43,6 @@ Each file records one design decision: the problem, the options that were tried 
 
 - [Evaluating goals on fetched records](records.md)
 - [A record cache at the coordinator](record-cache.md)
-- [Why so many members get a fetch](candidates.md)
 - [Relays and the batch interval](dispatch.md)
 - [Screening at the coordinator, and routing to snapshots](routing.md)
 - [Predicting results at the relay](predicted-results.md)
@@ -61,6 +60,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Weak members](weak-members.md)
 - [Failure detection](failure-detection.md)
 - [The fixed cost of a query](query-overhead.md)
+- [Why so many members get a fetch](candidates.md)
 
 ## Coordinators and clients
 
