@@ -120,9 +120,12 @@ Each file records one design decision: the problem, the options that were tried 
 - [The history checker](history-checker.md)
 - [The four catalog systems as an example](catalogs-example.md)
 - [Benchmarks on networks without an oracle](query-file-benchmark.md)
+- [The first runs of the new engine on a cluster](first-engine-runs.md)
+- [Runs of release 0.2.0 and its fixes](runs-of-0.2.0.md)
 
 ## Project
 
 - [Maven modules, and the stock picocli jar](modules.md)
 - [The caveats of the manual of 0.2.0](caveats.md)
 - [Leads that nobody has followed up](untried-leads.md)
+- [The time of the full check](ci-time.md)

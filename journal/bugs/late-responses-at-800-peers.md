@@ -39,4 +39,4 @@ The rest concerns live members.
   `71a6e048` needed 71, 72 and 69 ms against 61, 69 and 58, and `ca8d72af` 58, 62 and 56 ms against 65, 56 and 48; its first run refused most queries. Those twelve runs had no packet capture.
 - **Script:** `deadlines/known_k4_k5_cold_start_answers_late.py` passes on an idle machine. Beside other work, one of its three rounds had 7 late responses of 3,200, the longest 2,513 ms.
 - **Test:** None; it needs a saturated machine.
-- **The project's own generator:** One [overloaded run](../../docs/performance.md#overload) of `35b7f5bd` had one late response of 47,929, by 18 ms beyond the 250. It had no packet capture.
+- **The project's own generator:** One [overloaded run](../runs-of-0.2.0.md#overload) of `35b7f5bd` had one late response of 47,929, by 18 ms beyond the 250. It had no packet capture.
