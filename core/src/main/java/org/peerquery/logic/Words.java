@@ -83,6 +83,11 @@ public final class Words {
     return words;
   }
 
+  /** Returns the words of {@code text} in each of its one or two spellings. */
+  public static List<List<String>> listWords(String text) {
+    return spellText(text).stream().map(Words::splitWords).toList();
+  }
+
   /** Returns whether {@code index} is outside all words of {@code spelling}. */
   public static boolean isBoundary(String spelling, int index) {
     return index < 0 || index >= spelling.length() || spelling.charAt(index) == SEPARATOR;

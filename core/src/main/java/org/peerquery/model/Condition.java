@@ -44,6 +44,20 @@ public sealed interface Condition {
   /** {@code MATCH}: the operand has each word of {@code pattern}. */
   record Match(Expression operand, String pattern) implements Condition {}
 
+  /**
+   * {@code SEARCH}. It occurs only as a conjunct of a query's {@code WHERE}.
+   *
+   * @param records the record ids of the operands' tables, if an exclusion needs them to recognize
+   *     the copies of a row; else empty
+   */
+  record Search(List<Expression> operands, List<Expression> records, String text)
+      implements Condition {
+    public Search {
+      operands = List.copyOf(operands);
+      records = List.copyOf(records);
+    }
+  }
+
   /** {@code OVERLAPS}: the operand, which is text, spells a period with a day of {@code period}. */
   record Overlaps(Expression operand, DatePeriod period) implements Condition {}
 

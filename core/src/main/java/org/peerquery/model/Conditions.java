@@ -21,6 +21,29 @@ public final class Conditions {
     return conjuncts;
   }
 
+  public static List<Condition> listComparisons(Condition condition) {
+    List<Condition> comparisons = new ArrayList<>();
+    mapComparisons(
+        condition,
+        comparison -> {
+          comparisons.add(comparison);
+          return comparison;
+        });
+    return comparisons;
+  }
+
+  /** Lists the comparisons in {@code WHERE} and in every {@code ON}. */
+  public static List<Condition> listComparisons(Select select) {
+    return listComparisons(new Condition.And(listConjuncts(select)));
+  }
+
+  public static List<Condition.Search> listSearches(Select select) {
+    return listConjuncts(select.where()).stream()
+        .filter(Condition.Search.class::isInstance)
+        .map(Condition.Search.class::cast)
+        .toList();
+  }
+
   /** Lists the expressions that the comparisons in {@code condition} read. */
   public static List<Expression> listOperands(Condition condition) {
     List<Expression> operands = new ArrayList<>();
@@ -62,6 +85,11 @@ public final class Conditions {
       case Condition.In in -> new Condition.In(function.apply(in.operand()), in.values());
       case Condition.Match match ->
           new Condition.Match(function.apply(match.operand()), match.pattern());
+      case Condition.Search search ->
+          new Condition.Search(
+              search.operands().stream().map(function).toList(),
+              search.records().stream().map(function).toList(),
+              search.text());
       case Condition.Overlaps overlaps ->
           new Condition.Overlaps(function.apply(overlaps.operand()), overlaps.period());
       case Condition.Like like ->

@@ -37,8 +37,11 @@ public final class Messages {
   /** The revision that added year ranges, EDTF and short years to the spellings of periods. */
   public static final int PERIOD_REVISION = 5;
 
+  /** The revision that added near spellings to word patterns. */
+  public static final int NEAR_WORD_REVISION = 6;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = PERIOD_REVISION;
+  private static final int REVISION = NEAR_WORD_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

@@ -10,16 +10,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.peerquery.logic.SearchPattern;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
 /** Resolves and type-checks the conditions of {@code ON} and {@code WHERE}. */
 final class ConditionBinder {
+  /** The name of the {@link Syntax.Call} for the parenthesized columns of {@code SEARCH}. */
+  static final String COLUMN_LIST = "(...)";
+
   private static final Condition FALSE = new Condition.Or(List.of());
 
   private final ExpressionBinder expressions;
@@ -52,6 +58,7 @@ final class ConditionBinder {
                   bindComparison(arguments.getFirst(), ">=", arguments.get(1)),
                   bindComparison(arguments.getFirst(), "<=", arguments.getLast())));
       case "MATCH" -> bindMatch(call);
+      case "SEARCH" -> bindSearch(call);
       case "OVERLAPS" -> bindOverlaps(call);
       case "IN" -> bindIn(arguments);
       case "LIKE", "ILIKE" -> bindLike(call);
@@ -222,23 +229,77 @@ final class ConditionBinder {
       throw createUnsupported(
           call.line(), "MATCH needs a column as its first argument; write MATCH(column, 'words')");
     }
+    checkPatternSize(
+        call, pattern, text -> WordPattern.parsePattern(text, /* negated= */ false).words().size());
+    return new Condition.Match(
+        operand.convertTo(ValueType.TEXT, "the first argument of MATCH"), pattern);
+  }
+
+  private Condition bindSearch(Syntax.Call call) {
+    expressions.requireQuery("SEARCH", call.line(), "use LIKE or ILIKE");
+    call.requireArgumentCount(2, "((column, ...), 'words')");
+    if (negationDepth > 0) {
+      throw createUnsupported(
+          call.line(), "NOT around SEARCH is not supported; exclude a word in its text, as -word");
+    }
+    Syntax first = call.arguments().getFirst();
+    Set<Expression> operands = new LinkedHashSet<>();
+    for (Syntax column :
+        first instanceof Syntax.Call list && list.name().equals(COLUMN_LIST)
+            ? list.arguments()
+            : List.of(first)) {
+      Operand operand = expressions.bindValue(column);
+      if (operand.isConstant()) {
+        throw createUnsupported(
+            call.line(),
+            "SEARCH needs columns as its first argument; write SEARCH((column, ...), 'words')");
+      }
+      operands.add(operand.convertTo(ValueType.TEXT, "a column of SEARCH"));
+    }
+    if (operands.isEmpty()) {
+      throw createInvalid(
+          call.line(), "SEARCH has no column; write SEARCH((column, ...), 'words')");
+    }
+    if (operands.size() > SqlLimits.MAX_SEARCHED_COLUMNS) {
+      throw SqlErrors.createLimitExceeded(
+          call.line(),
+          "the number of columns of SEARCH",
+          SqlLimits.MAX_SEARCHED_COLUMNS,
+          "list fewer");
+    }
+    Object value =
+        expressions
+            .bindValue(call.arguments().getLast())
+            .convertConstant(ValueType.TEXT, "the pattern of SEARCH");
+    String text = value == null ? "" : (String) value;
+    checkPatternSize(call, text, each -> SearchPattern.parsePattern(each).countWords());
+    List<Expression> columns = List.copyOf(operands);
+    return new Condition.Search(
+        columns,
+        columns.size() > 1 && SearchPattern.parsePattern(text).hasExclusions()
+            ? Expressions.listFromIndexes(columns).stream()
+                .map(index -> RecordFunctionBinder.createRecordId(expressions.getScope(), index))
+                .toList()
+            : List.of(),
+        text);
+  }
+
+  private static void checkPatternSize(
+      Syntax.Call call, String pattern, ToIntFunction<String> wordCounter) {
     if (pattern.length() > SqlLimits.MAX_WORD_PATTERN_LENGTH) {
       throw SqlErrors.createLimitExceeded(
           call.line(),
-          "the length of the pattern of MATCH",
+          "the length of the pattern of " + call.name(),
           SqlLimits.MAX_WORD_PATTERN_LENGTH,
           "search for fewer words");
     }
-    if (WordPattern.parsePattern(pattern, /* negated= */ false).words().size()
-        > SqlLimits.MAX_PATTERN_WORDS) {
+    if (wordCounter.applyAsInt(pattern) > SqlLimits.MAX_PATTERN_WORDS) {
       throw SqlErrors.createLimitExceeded(
           call.line(),
-          "the number of words in the pattern of MATCH",
+          "the number of words in the pattern of " + call.name(),
           SqlLimits.MAX_PATTERN_WORDS,
           "search for fewer");
     }
-    return new Condition.Match(
-        operand.convertTo(ValueType.TEXT, "the first argument of MATCH"), pattern);
   }
 
   private Condition bindOverlaps(Syntax.Call call) {

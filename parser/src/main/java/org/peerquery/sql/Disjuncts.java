@@ -53,6 +53,7 @@ public final class Disjuncts {
           Condition.In _,
           Condition.Like _,
           Condition.Match _,
+          Condition.Search _,
           Condition.Overlaps _ ->
           1;
     };
@@ -86,6 +87,7 @@ public final class Disjuncts {
           Condition.NotNull _,
           Condition.Like _,
           Condition.Match _,
+          Condition.Search _,
           Condition.Overlaps _ ->
           null;
     };

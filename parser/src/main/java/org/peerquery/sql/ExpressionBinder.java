@@ -34,6 +34,10 @@ final class ExpressionBinder {
     this.parameters = parameters;
   }
 
+  Scope getScope() {
+    return scope;
+  }
+
   Operand bindValue(Syntax syntax) {
     return bindValue(syntax, null);
   }
@@ -110,9 +114,11 @@ final class ExpressionBinder {
             call.line(),
             call.name() + " is allowed only as a whole output or in ORDER BY; select it by itself");
       }
-      case "MATCH" ->
+      case "MATCH", "SEARCH" ->
           throw createUnsupported(
-              call.line(), "MATCH is a condition, not a value; write WHERE MATCH(column, 'words')");
+              call.line(),
+              "%1$s is a condition, not a value; write WHERE %1$s(column, 'words')"
+                  .formatted(call.name()));
       case "OVERLAPS" ->
           throw createUnsupported(
               call.line(),

@@ -178,6 +178,16 @@ final class ExpressionReader {
             .withDistinct(countsDistinct),
         line,
         name + "(argument, ...)");
+    if (name.equals("SEARCH")
+        && arguments.size() == 2
+        && arguments.getFirst() instanceof ParenthesedExpressionList<?> columns) {
+      return new Syntax.Call(
+          name,
+          List.of(
+              createCall(ConditionBinder.COLUMN_LIST, columns, line),
+              readOperand(arguments.getLast(), line)),
+          line);
+    }
     return createCall(countsDistinct ? AggregationBinder.COUNT_DISTINCT : name, arguments, line);
   }
 

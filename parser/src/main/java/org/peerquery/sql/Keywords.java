@@ -1,10 +1,10 @@
 package org.peerquery.sql;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.peerquery.logic.EditDistance;
 
 /** The reserved words of the SQL subset. */
 public final class Keywords {
@@ -31,24 +31,10 @@ public final class Keywords {
   static List<String> listSimilarKeywords(String word) {
     String upperCaseWord = word.toUpperCase(Locale.ROOT);
     return Stream.concat(SUBSET_WORDS.stream(), Stream.of("GROUP"))
-        .filter(keyword -> differsByOneEdit(upperCaseWord, keyword))
+        .filter(keyword -> !keyword.equals(upperCaseWord))
+        .filter(keyword -> EditDistance.isWithinEdits(upperCaseWord, keyword, 1))
         .sorted()
         .toList();
-  }
-
-  /** An edit inserts, deletes or replaces a character, or swaps two adjacent ones. */
-  private static boolean differsByOneEdit(String left, String right) {
-    int index = Arrays.mismatch(left.toCharArray(), right.toCharArray());
-    if (index < 0 || index == Math.min(left.length(), right.length())) {
-      return Math.abs(left.length() - right.length()) == 1;
-    }
-    String leftSuffix = left.substring(index + 1);
-    String rightSuffix = right.substring(index + 1);
-    return leftSuffix.equals(rightSuffix)
-        || leftSuffix.equals(right.substring(index))
-        || rightSuffix.equals(left.substring(index))
-        || (leftSuffix.indexOf(right.charAt(index)) == 0
-            && rightSuffix.equals(left.charAt(index) + leftSuffix.substring(1)));
   }
 
   static boolean isLiteral(String word) {

@@ -6,6 +6,8 @@ import static org.peerquery.sql.SqlErrors.createLimitExceeded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Aggregation;
 import org.peerquery.model.Expression;
@@ -62,17 +64,23 @@ final class QueryBinder {
                 + "; select the same number, with NULL for a missing one");
       }
     }
-    List<SortKey> orderBy =
-        syntax.orderBy().stream()
-            .map(order -> new SortKey(findSortColumn(order.expression()), order.descending()))
+    int line = syntax.branches().getFirst().line();
+    List<Select> selects =
+        (aggregation == null
+                ? branches.stream().map(this::createSelect)
+                : Stream.of(branches.getFirst().aggregates().createInputSelect()))
+            .flatMap(select -> SearchBranches.splitSelect(select, line).stream())
             .toList();
+    boolean hasScore =
+        aggregation == null
+            && selects.stream().anyMatch(select -> SearchBranches.hasSearch(select.where()));
+    List<SortKey> orderBy =
+        syntax.orderBy().stream().map(order -> bindSortKey(order, hasScore)).toList();
     Syntax limit = syntax.limit();
     Syntax offset = syntax.offset();
     return new Query(
         branches.getFirst().names(),
-        aggregation == null
-            ? branches.stream().map(this::createSelect).toList()
-            : List.of(branches.getFirst().aggregates().createInputSelect()),
+        selects,
         orderBy,
         limit == null ? OptionalLong.empty() : OptionalLong.of(bindRowCount(limit, "LIMIT")),
         offset == null ? 0 : bindRowCount(offset, "OFFSET"),
@@ -153,6 +161,36 @@ final class QueryBinder {
       typed = typed.isNull() ? output : typed;
     }
     return typed;
+  }
+
+  /** A selected column that is named {@code relevance} hides the keyword. */
+  private SortKey bindSortKey(SelectSyntax.Order order, boolean hasScore) {
+    Syntax key = order.expression();
+    BoundBranch first = branches.getFirst();
+    if (!(key instanceof Syntax.ColumnName name
+            && name.table() == null
+            && name.column().matchesName("relevance"))
+        || first.createSelectList().findOutput(key, "ORDER BY") >= 0
+        || (!hasScore && hasColumn(first.binder().getScope(), name.column()))) {
+      return new SortKey(findSortColumn(key), order.descending());
+    }
+    if (!hasScore) {
+      throw createInvalid(
+          key.line(),
+          "ORDER BY RELEVANCE needs a SEARCH, and no aggregates; write WHERE SEARCH((column, ...), 'words')");
+    }
+    if (order.hasDirection() && !order.descending()) {
+      throw SqlErrors.createUnsupported(
+          key.line(), "RELEVANCE always puts the best row first; remove ASC");
+    }
+    return SortKey.RELEVANCE;
+  }
+
+  private static boolean hasColumn(Scope scope, Identifier name) {
+    return IntStream.range(0, scope.getTableCount())
+        .mapToObj(scope::getTable)
+        .flatMap(table -> table.columns().stream())
+        .anyMatch(column -> name.matchesName(column.name()));
   }
 
   private int findSortColumn(Syntax key) {

@@ -120,7 +120,8 @@ final class SelectReader {
             + (element.getNullOrdering() == null ? "" : " NULLS LAST"),
         line,
         "ORDER BY column [ASC | DESC]; NULL always sorts last");
-    return new SelectSyntax.Order(readExpression(element.getExpression(), line), !element.isAsc());
+    return new SelectSyntax.Order(
+        readExpression(element.getExpression(), line), !element.isAsc(), !direction.isEmpty());
   }
 
   private void readBranches(Select select) {

@@ -22,5 +22,5 @@ record SelectSyntax(
 
   record TableName(@Nullable Identifier peer, Identifier name, int line) {}
 
-  record Order(Syntax expression, boolean descending) {}
+  record Order(Syntax expression, boolean descending, boolean hasDirection) {}
 }

@@ -21,6 +21,7 @@ public final class SqlLimits {
   public static final int MAX_OUTPUTS = 512;
   public static final int MAX_RULES = 256;
   public static final int MAX_PATTERN_WORDS = 32;
+  public static final int MAX_SEARCHED_COLUMNS = 8;
 
   /** One character in the pattern of MATCH can have a spelling of 18. */
   public static final int MAX_WORD_PATTERN_LENGTH = 4096;

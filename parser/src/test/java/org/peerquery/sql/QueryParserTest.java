@@ -179,6 +179,12 @@ class QueryParserTest {
       SELECT PERIOD(sent) FROM letter                                     ~ PERIOD(not_before, not_after)
       SELECT YEAR(title) FROM letter                                      ~ write CAST(letter.title AS DATE)
       SELECT title FROM letter WHERE MATCH(year, 'a')                     ~ write CAST(letter.year AS TEXT)
+      SELECT title FROM letter WHERE SEARCH((title, year), 'a')           ~ write CAST(letter.year AS TEXT)
+      SELECT title FROM letter WHERE SEARCH((title, 'a'), 'a')            ~ SEARCH needs columns
+      SELECT title FROM letter WHERE NOT SEARCH(title, 'a')               ~ as -word
+      SELECT name FROM person LEFT JOIN letter ON SEARCH(title, 'a')      ~ move it to WHERE
+      SELECT title FROM letter ORDER BY RELEVANCE                         ~ needs a SEARCH
+      SELECT title FROM letter WHERE SEARCH(title, 'a') ORDER BY RELEVANCE ASC ~ remove ASC
       SELECT title FROM letter WHERE MATCH('a', title)                    ~ needs a literal or a parameter
       SELECT title FROM letter WHERE NOT EXISTS (SELECT 1 FROM person)    ~ NOT EXISTS has no certain answer
       SELECT title FROM letter EXCEPT SELECT name FROM person             ~ EXCEPT has no certain answer

@@ -139,6 +139,8 @@ public final class Binding {
       case Condition.Match match ->
           testValue(
               match.operand(), value -> WordMatcher.matchWords((String) value, match.pattern()));
+      case Condition.Search _ ->
+          throw new IllegalArgumentException("SEARCH reads several rows; use SearchMatcher");
       case Condition.Overlaps overlaps -> {
         Boolean holds =
             evaluateExpression(overlaps.operand()) instanceof String text

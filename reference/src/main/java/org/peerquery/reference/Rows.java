@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 
@@ -91,6 +92,23 @@ public final class Rows {
       cells[column] = row.get(column) instanceof Key key ? replacement.apply(key) : row.get(column);
     }
     return new Row(cells);
+  }
+
+  /** Returns the order of the answer of {@code query}. */
+  public static Comparator<Row> createComparator(Query query) {
+    List<SortKey> keys = query.orderBy();
+    int index = keys.indexOf(SortKey.RELEVANCE);
+    if (index < 0) {
+      return createComparator(keys, query.columnNames().size());
+    }
+    Map<Row, Long> scores = new HashMap<>();
+    return createComparator(keys.subList(0, index), 0)
+        .thenComparingLong(
+            row -> -scores.computeIfAbsent(row, _ -> SearchMatcher.computeScore(query, row)))
+        .thenComparing(
+            createComparator(
+                keys.stream().filter(key -> !key.equals(SortKey.RELEVANCE)).toList(),
+                query.columnNames().size()));
   }
 
   /** Orders by {@code orderBy}, then by all columns ascending. NULL is last in both directions. */

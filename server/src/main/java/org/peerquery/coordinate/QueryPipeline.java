@@ -23,6 +23,7 @@ import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.SearchScheduler;
 import org.peerquery.sql.QueryParser;
+import org.peerquery.sql.SearchWarnings;
 import org.peerquery.trace.QueryRunner;
 import org.peerquery.trace.RowTracer;
 
@@ -91,7 +92,7 @@ final class QueryPipeline {
       checkTracedRow(call, query);
       QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
       permit.setSuspended(false);
-      List<String> warnings = listWarnings(plan);
+      List<String> warnings = listWarnings(query, plan);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return ExplanationWriter.writeExplanation(graph, query, plan, warnings);
@@ -178,9 +179,10 @@ final class QueryPipeline {
     }
   }
 
-  private static List<String> listWarnings(QueryPlan plan) {
-    return plan.goalPlans().values().stream()
-        .flatMap(goalPlan -> goalPlan.warnings().stream())
+  private static List<String> listWarnings(Query query, QueryPlan plan) {
+    return Stream.concat(
+            SearchWarnings.listWarnings(query).stream(),
+            plan.goalPlans().values().stream().flatMap(goalPlan -> goalPlan.warnings().stream()))
         .distinct()
         .toList();
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.SearchPattern;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
@@ -95,6 +96,7 @@ class WordSearchTest {
           String pattern =
               drawText()
                   + (random.nextInt(4) == 0 ? " " + drawText().replaceAll("(..?).*", "$1*") : "");
+          pattern = iteration % 5 == 0 ? misspellWord(pattern) : pattern;
           Domain domain = parseDomain(pattern);
           Set<Row> expected =
               rows.stream()
@@ -171,7 +173,19 @@ class WordSearchTest {
   }
 
   private static Domain parseDomain(String pattern) {
-    return Domain.ofPattern(WordPattern.parsePattern(pattern, false));
+    return pattern.endsWith("~")
+        ? SearchPattern.parsePattern(pattern).listCandidateDomains(1).getFirst()
+        : Domain.ofPattern(WordPattern.parsePattern(pattern, false));
+  }
+
+  /** Returns a search for the near spellings of the first word, after one random edit. */
+  private String misspellWord(String pattern) {
+    String word = pattern.strip().replaceAll("[ *-].*", "") + "e";
+    int index = random.nextInt(word.length());
+    return word.substring(0, index)
+        + "rxe".charAt(random.nextInt(3))
+        + word.substring(index + 1)
+        + "~";
   }
 
   private static Term formatText(List<String> segments, Term... arguments) {

@@ -45,7 +45,7 @@ record FormChecker(ReceivedAnswer answer, List<String> peerNames) {
     if (rows.size() > query.limit().orElse(Long.MAX_VALUE)) {
       return reportWrong("more rows than the limit", rows.size());
     }
-    Comparator<Row> order = Rows.createComparator(query.orderBy(), query.columnNames().size());
+    Comparator<Row> order = Rows.createComparator(query);
     boolean isOrdered =
         !query.orderBy().isEmpty() || query.limit().isPresent() || query.offset() > 0;
     for (int index = 0; index < rows.size(); index++) {

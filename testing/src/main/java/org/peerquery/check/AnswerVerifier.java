@@ -128,7 +128,7 @@ final class AnswerVerifier {
   }
 
   private void checkRequiredRows(ReferenceAnswer required) {
-    Comparator<Row> order = Rows.createComparator(query.orderBy(), query.columnNames().size());
+    Comparator<Row> order = Rows.createComparator(query);
     long limit = query.limit().orElse(Long.MAX_VALUE);
     reportAny(
         3,

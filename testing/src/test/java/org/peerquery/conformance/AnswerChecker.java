@@ -129,6 +129,6 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
   }
 
   private Comparator<Row> createComparator() {
-    return Rows.createComparator(query.orderBy(), query.columnNames().size());
+    return Rows.createComparator(query);
   }
 }

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.conformance.RandomBody.SharedColumn;
 
 /**
- * Generates a query with the forms that rules lack: {@code MATCH}, {@code OVERLAPS}, {@code YEAR}
- * and aggregates.
+ * Generates a query with the forms that rules lack: {@code MATCH}, {@code SEARCH}, {@code
+ * OVERLAPS}, {@code YEAR} and aggregates.
  */
 final class RandomSearch {
   private static final List<String> PATTERNS =
@@ -67,7 +67,9 @@ final class RandomSearch {
         + String.join("\n, ", outputs)
         + body.formatClauses(false, filters)
         + (isAggregated && !values.isEmpty() ? "\nGROUP BY " + String.join(", ", values) : "")
-        + (choices.drawChance(20) ? "\nORDER BY " + outputs.size() + " DESC\nLIMIT 2" : "");
+        + (!isAggregated && String.join("", filters).contains("SEARCH(") && choices.drawChance(50)
+            ? "\nORDER BY RELEVANCE" + choices.drawOne("", ", 1 DESC", "\nLIMIT 2")
+            : choices.drawChance(20) ? "\nORDER BY " + outputs.size() + " DESC\nLIMIT 2" : "");
   }
 
   private List<SharedColumn> drawColumns(int minCount, int maxCount) {
@@ -101,6 +103,9 @@ final class RandomSearch {
     if (!column.attribute().isText()) {
       return body.generateCondition();
     }
+    if (choices.drawChance(60)) {
+      return generateSearch(column);
+    }
     return "%sMATCH(%s, %s)"
         .formatted(
             choices.drawChance(15) ? "NOT " : "",
@@ -108,6 +113,29 @@ final class RandomSearch {
             choices.drawChance(60)
                 ? choices.drawOne(column.attribute().literals)
                 : "'" + choices.drawOne(PATTERNS) + "'");
+  }
+
+  private String generateSearch(SharedColumn first) {
+    List<SharedColumn> columns = new ArrayList<>(List.of(first));
+    drawColumns(0, 3).stream().filter(column -> column.attribute().isText()).forEach(columns::add);
+    StringBuilder text = new StringBuilder();
+    for (int count = choices.drawBetween(1, 3); count > 0; count--) {
+      String words =
+          choices.drawChance(80)
+              ? choices.drawOne(choices.drawOne(columns).attribute().literals).replace("'", "")
+              : choices.drawOne(PATTERNS);
+      text.append(choices.drawChance(40) ? " OR " : " ")
+          .append(choices.drawChance(20) ? "-" : "")
+          .append(
+              switch (choices.drawBetween(0, 5)) {
+                case 0 -> '"' + words + '"';
+                case 1 -> words.replaceFirst("(\\p{L})(\\p{L})(\\p{L}+).*", "$2$1$3~");
+                case 2 -> words.replaceFirst(".*?\\p{L}(\\p{L}+).*", "$1~2");
+                default -> words;
+              });
+    }
+    return "SEARCH((%s), '%s')"
+        .formatted(String.join(", ", columns.stream().map(SharedColumn::sql).toList()), text);
   }
 
   private static @Nullable String formatYear(SharedColumn column) {

@@ -16,6 +16,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.PeriodPattern;
+import org.peerquery.logic.SearchPattern;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.logic.WordPattern;
@@ -239,6 +240,7 @@ public final class RuleCompiler {
               match.operand(),
               Domain.ofPattern(WordPattern.parsePattern(match.pattern(), negated)),
               false);
+      case Condition.Search search -> convertSearch(search);
       case Condition.Overlaps overlaps ->
           convertTest(
               overlaps.operand(),
@@ -250,6 +252,16 @@ public final class RuleCompiler {
               Domain.ofPattern(new LikePattern(like.pattern(), like.ignoreCase(), negated)),
               false);
     };
+  }
+
+  /** Returns the disjuncts of the candidates, which the coordinator tests. */
+  private List<List<Constraint>> convertSearch(Condition.Search search) {
+    List<List<Constraint>> disjuncts = new ArrayList<>();
+    for (Domain domain :
+        SearchPattern.parsePattern(search.text()).listCandidateDomains(search.operands().size())) {
+      search.operands().forEach(operand -> disjuncts.addAll(convertTest(operand, domain, false)));
+    }
+    return disjuncts;
   }
 
   private List<List<Constraint>> convertOperands(

@@ -58,7 +58,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     /** The cases of each character of a prefix. Only a snapshot gets it. */
     CASE_PREFIX,
     /** A range of a snapshot's vocabulary, then a substring of the words to find. */
-    WORD_PART
+    WORD_PART,
+    /** The same range, the bounds of a word's length, and patterns of which it matches one. */
+    NEAR_WORD
   }
 
   /** Returns the probes that a {@link Kind#UNION} consists of, or else this one. */
@@ -72,7 +74,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   public @Nullable IndexUse findRequiredUse() {
     return switch (kind) {
       case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN, NEGATED_PATTERNS -> null;
-      case KEYS, WORDS, WORD_PART -> IndexUse.EQUALITY;
+      case KEYS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
       case PREFIX, MATCHING_RANGE, PERIOD_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
@@ -105,7 +107,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     if (kind == Kind.SCAN) {
       return "";
     }
-    if (kind == Kind.WORDS || kind == Kind.WORD_PART) {
+    if (kind == Kind.WORDS || kind == Kind.WORD_PART || kind == Kind.NEAR_WORD) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);
     }
     StoredColumn stored = table.columns().get(column).stored();

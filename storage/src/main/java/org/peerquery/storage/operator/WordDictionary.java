@@ -83,6 +83,7 @@ final class WordDictionary {
   /** Returns the signature of each spelling of each required word. */
   private static long[][] listAlternatives(Domain domain) {
     return domain.listRequiredWords().stream()
+        .filter(word -> word.maxEditCount() == 0)
         .map(
             word ->
                 word.spellings().stream()

@@ -3,8 +3,11 @@ package org.peerquery.storage.snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
@@ -20,9 +23,18 @@ public final class WordProbes {
 
   private static final int MAX_TERM_COUNT = 16;
 
+  /** Two spellings have up to three pieces each. */
+  private static final int NEAR_PATTERN_COUNT = 2 * (WordPattern.MAX_EDIT_COUNT + 1);
+
+  private static final String NEAR_CONDITION =
+      IntStream.range(0, NEAR_PATTERN_COUNT)
+          .mapToObj(index -> "word GLOB ?" + (index + 5))
+          .collect(Collectors.joining(" OR ", "length(word) BETWEEN ?3 AND ?4 AND (", ")"));
+
   private final String columnTag;
   private final List<String> terms = new ArrayList<>();
   private String longestPart = "";
+  private WordPattern.@Nullable Word nearWord;
 
   private WordProbes(int column) {
     columnTag = WordIndex.formatColumnTag(column);
@@ -41,15 +53,17 @@ public final class WordProbes {
     return planner.createProbe(column);
   }
 
-  /** Returns the condition of a probe of the kind {@code WORDS} or {@code WORD_PART}. */
+  /** Returns the condition of a probe of the word index. */
   public static String formatCondition(int tableIndex, Probe.Kind kind) {
     return (kind == Probe.Kind.WORDS
             ? "rowid IN (SELECT rowid FROM %1$s WHERE %1$s MATCH ?)"
             : """
             rowid IN (SELECT %1$s.rowid FROM %2$s CROSS JOIN %1$s WHERE word >= ?1 AND word < ?2
-            AND (instr(word, ?3) OR word = ?1) AND %1$s MATCH '"' || word || '"')""")
+            AND (%3$s OR word = ?1) AND %1$s MATCH '"' || word || '"')""")
         .formatted(
-            WordIndex.formatPostingsName(tableIndex), WordIndex.formatVocabularyName(tableIndex));
+            WordIndex.formatPostingsName(tableIndex),
+            WordIndex.formatVocabularyName(tableIndex),
+            kind == Probe.Kind.WORD_PART ? "instr(word, ?3)" : NEAR_CONDITION);
   }
 
   private void addLiteral(String literal, boolean startsText, boolean endsText) {
@@ -73,7 +87,9 @@ public final class WordProbes {
   }
 
   private void addWord(WordPattern.Word word) {
-    if (terms.size() < MAX_TERM_COUNT
+    if (word.maxEditCount() > 0) {
+      nearWord = word;
+    } else if (terms.size() < MAX_TERM_COUNT
         && word.spellings().getLast().length() <= WordIndex.MAX_WORD_LENGTH) {
       terms.add(
           word.spellings().stream()
@@ -87,10 +103,47 @@ public final class WordProbes {
     }
   }
 
+  /**
+   * Cuts each spelling into one more piece than there are edits, so that one piece is unchanged. A
+   * letter is skipped between two pieces, because one swap could otherwise change both.
+   */
+  private @Nullable Probe createNearProbe(int column, WordPattern.Word word) {
+    int editCount = word.maxEditCount();
+    List<String> patterns = new ArrayList<>();
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    for (String spelling : word.spellings()) {
+      int[] letters = spelling.codePoints().toArray();
+      lengths.accept(columnTag.length() + letters.length);
+      for (int piece = 0; piece <= editCount && letters.length > 2 * editCount; piece++) {
+        int start = piece * (letters.length + 1) / (editCount + 1);
+        int end = (piece + 1) * (letters.length + 1) / (editCount + 1) - 1;
+        patterns.add(
+            (piece == 0 ? columnTag : "*")
+                + new String(letters, start, end - start)
+                + (piece == editCount ? "" : "*"));
+      }
+    }
+    if (patterns.size() != word.spellings().size() * (editCount + 1)
+        || patterns.size() > NEAR_PATTERN_COUNT) {
+      return null;
+    }
+    List<@Nullable Object> parameters = new ArrayList<>();
+    parameters.add(columnTag);
+    parameters.add(Prefixes.findSuccessor(columnTag));
+    parameters.add((long) lengths.getMin() - editCount);
+    parameters.add((long) lengths.getMax() + editCount);
+    parameters.addAll(patterns);
+    parameters.addAll(Collections.nCopies(NEAR_PATTERN_COUNT - patterns.size(), ""));
+    return new Probe(Probe.Kind.NEAR_WORD, column, parameters);
+  }
+
   private @Nullable Probe createProbe(int column) {
     if (!terms.isEmpty()) {
       String query = "(%s) OR \"%s\"".formatted(String.join(" AND ", terms), columnTag);
       return new Probe(Probe.Kind.WORDS, column, Arrays.<@Nullable Object>asList(query));
+    }
+    if (nearWord != null) {
+      return createNearProbe(column, nearWord);
     }
     return longestPart.isEmpty()
         ? null

@@ -54,7 +54,10 @@ final class DomainProbe {
     }
     literalHashes = hashes.build().toArray();
     words =
-        domain.listRequiredWords().stream().map(DomainProbe::hashWord).toArray(Condition[]::new);
+        domain.listRequiredWords().stream()
+            .filter(word -> word.maxEditCount() == 0)
+            .map(DomainProbe::hashWord)
+            .toArray(Condition[]::new);
     points = hashPoints(domain.intervals());
     intervals =
         points != null
