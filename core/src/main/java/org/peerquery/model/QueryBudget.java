@@ -9,6 +9,9 @@ public final class QueryBudget {
   /** The most that a coordinator spends on a version confirmation if another could be asked. */
   public static final long FIRST_CONFIRMATION_MILLIS = 1_000;
 
+  /** How long a record fetch may outlast its round, for the cache and for other queries. */
+  public static final long FETCH_GRACE_MILLIS = 1_000;
+
   /** A distant client can spend most of a shorter timeout on its handshake and upload. */
   private static final long MIN_TIMEOUT_WITH_TRANSFER_MILLIS = 1_000;
 
@@ -117,6 +120,12 @@ public final class QueryBudget {
   public static Deadline createRepetitionDeadline(Deadline coordinator, Deadline peers) {
     Deadline extended = coordinator.shortenBy(coordinator.getRemainingMillis() / 3);
     return extended.getRemainingMillis() > peers.getRemainingMillis() ? extended : peers;
+  }
+
+  /** Returns the deadline of a record fetch, which is not cancelled with {@code round}. */
+  public static Deadline createFetchDeadline(Deadline round) {
+    return Deadline.afterMillis(
+        Math.min(MAX_SHORT_TIMEOUT_MILLIS, round.getRemainingMillis() + FETCH_GRACE_MILLIS));
   }
 
   /** Returns how long a relay may send nothing before its subqueries take a second route too. */

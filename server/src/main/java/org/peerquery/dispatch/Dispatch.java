@@ -1,15 +1,13 @@
 package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Layout;
-import org.peerquery.model.QueryBudget;
-import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.RequestScreen;
 
@@ -17,11 +15,14 @@ import org.peerquery.storage.summary.RequestScreen;
  * What the reads of one dispatch share.
  *
  * @param executor evaluates the records that arrive
+ * @param isOutdatedMember selects the mirrors that get no request
  */
 record Dispatch(
     EventLoop eventLoop,
     Executor executor,
     TargetRouter router,
+    ReplicaSelector replicas,
+    Predicate<String> isOutdatedMember,
     SummaryStore summaries,
     Map<String, Layout> layouts,
     Selection selection,
@@ -60,18 +61,6 @@ record Dispatch(
   void runOnEventLoop(Runnable task) {
     if (!eventLoop.isShuttingDown()) {
       eventLoop.execute(task);
-    }
-  }
-
-  /** On the event loop. The calls end with the dispatch. */
-  void sendTargets(List<Target> targets, Priority priority, ResultListener listener) {
-    if (!targets.isEmpty() && !collector.isFinished()) {
-      // A peer counts the requests of a shared snapshot, so they must not arrive twice.
-      long hedgeDelayMillis =
-          selection.snapshot() == null ? QueryBudget.computeHedgeDelayMillis(header.deadline()) : 0;
-      counters.sent.add(targets.size());
-      collector.addCancellation(
-          router.sendTargets(header.withPriority(priority), targets, hedgeDelayMillis, listener));
     }
   }
 }

@@ -33,7 +33,7 @@ final class MemberReads {
   private final Dispatch dispatch;
   private final SummaryChecker checker;
   private final RecordCache cache;
-  private final ReplicaCalls replicaCalls;
+  private final CallScope scope;
   private final RecordReads recordReads;
   private final ResultCollector collector;
   private final long startNanos;
@@ -43,12 +43,11 @@ final class MemberReads {
   private int liveCount;
   private int confirmedCount;
 
-  MemberReads(
-      Dispatch dispatch, SummaryChecker checker, RecordCache cache, ReplicaCalls replicaCalls) {
+  MemberReads(Dispatch dispatch, SummaryChecker checker, RecordCache cache) {
     this.dispatch = dispatch;
     this.checker = checker;
     this.cache = cache;
-    this.replicaCalls = replicaCalls;
+    this.scope = new CallScope(dispatch, dispatch.header());
     this.recordReads = new RecordReads(dispatch, this, cache);
     this.collector = dispatch.collector();
     this.startNanos = dispatch.header().deadline().getStartNanos();
@@ -123,10 +122,11 @@ final class MemberReads {
   }
 
   void startCalls() {
-    firstRequests.addAll(recordReads.startFetches());
+    collector.addCancellation(scope::close);
     // A later round, or one after slow planning, has seen a batch pass.
-    sendRequests(
-        firstRequests, 2 * confirmedCount > liveCount ? Priority.URGENT : Priority.BATCHED);
+    Priority livePriority = 2 * confirmedCount > liveCount ? Priority.URGENT : Priority.BATCHED;
+    scope.sendRequests(firstRequests, livePriority);
+    recordReads.startFetches(scope, livePriority);
     predictions.forEach(this::confirmPrediction);
   }
 
@@ -166,7 +166,7 @@ final class MemberReads {
   }
 
   void sendLateRequest(MemberRequest request) {
-    sendRequests(List.of(request), Priority.URGENT);
+    scope.sendRequests(List.of(request), Priority.URGENT);
   }
 
   private void markOutdated(String peer, DataSummary summary) {
@@ -185,6 +185,7 @@ final class MemberReads {
             read,
             read.subquery().subquery(),
             isNarrowed ? SelectionCodec.encodeSelection(dispatch.selectRows(read)) : null),
+        () -> collector.isPending(read.index()),
         encodedResult -> collector.decodeResult(read.index(), encodedResult),
         result -> {
           if (isNarrowed
@@ -194,25 +195,6 @@ final class MemberReads {
             resendSubquery(read);
           } else {
             collector.setResult(read.index(), result);
-          }
-        });
-  }
-
-  private void sendRequests(List<MemberRequest> requests, Priority livePriority) {
-    List<MemberRequest> snapshotRequests = new ArrayList<>();
-    List<MemberRequest> liveRequests = new ArrayList<>();
-    for (MemberRequest request : requests) {
-      (request.read().manifest() == null ? liveRequests : snapshotRequests).add(request);
-    }
-    replicaCalls.sendRequests(snapshotRequests);
-    dispatch.sendTargets(
-        liveRequests.stream().map(MemberRequest::target).toList(),
-        livePriority,
-        (index, encodedResult) -> {
-          MemberRequest request = liveRequests.get(index);
-          SubqueryResult result = request.decoder().apply(encodedResult);
-          if (result != null) {
-            request.listener().accept(result);
           }
         });
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.RecordCache.FetchOutcome;
@@ -17,6 +18,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
@@ -138,6 +140,9 @@ final class RecordReads {
   private int rowLimit;
   private long replyBytes;
 
+  /** The running fetches that other queries can wait for. */
+  private int sharedFetchCount;
+
   RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache) {
     this.dispatch = dispatch;
     this.members = members;
@@ -195,23 +200,40 @@ final class RecordReads {
     }
   }
 
-  /** Returns the fetches to send, without those that another query has sent. On the event loop. */
-  List<MemberRequest> startFetches() {
-    List<MemberRequest> requests = new ArrayList<>();
-    Map<RecordKey, List<Consumer<@Nullable FetchOutcome>>> running = cache.getFetchWaiters();
+  /**
+   * Sends the fetches that no other query has sent. They outlast the dispatch for a short time, so
+   * that the cache fills even while queries time out. On the event loop.
+   */
+  void startFetches(CallScope dispatchScope, Priority livePriority) {
+    if (fetchesToSend.isEmpty() || collector.isFinished()) {
+      return;
+    }
     // The others must not wait for a silent member as long as such a query does.
-    boolean mayShare = !QueryBudget.waitsForSlowPeers(dispatch.header().deadline());
+    CallScope sharedScope =
+        QueryBudget.waitsForSlowPeers(dispatch.header().deadline()) ? null : createSharedScope();
+    List<MemberRequest> requests = new ArrayList<>();
     for (Fetch fetch : fetchesToSend) {
-      RecordKey key = fetch.miss.key;
-      List<Consumer<@Nullable FetchOutcome>> waiters = running.get(key);
+      List<Consumer<@Nullable FetchOutcome>> waiters = cache.getFetchWaiters().get(fetch.miss.key);
       if (waiters != null) {
         dispatch.counters().sharedFetches.increment();
         waiters.add(entry -> handleSharedEntry(fetch, entry));
       } else {
-        requests.add(createRequest(fetch, mayShare ? shareFetch(key) : _ -> {}));
+        requests.add(sharedScope == null ? createRequest(fetch) : shareFetch(fetch, sharedScope));
       }
     }
-    return requests;
+    Objects.requireNonNullElse(sharedScope, dispatchScope).sendRequests(requests, livePriority);
+  }
+
+  private CallScope createSharedScope() {
+    RequestHeader header = dispatch.header();
+    CallScope scope =
+        new CallScope(
+            dispatch, header.withDeadline(QueryBudget.createFetchDeadline(header.deadline())));
+    collector.addCancellation(
+        () ->
+            scope.scheduleTask(
+                scope::close, sharedFetchCount == 0 ? 0 : QueryBudget.FETCH_GRACE_MILLIS));
+    return scope;
   }
 
   private RecordCache.@Nullable State findState(MemberRead member) {
@@ -256,28 +278,37 @@ final class RecordReads {
         new Selection(request.getFilters(), null, rowLimit, /* isProbe= */ true));
   }
 
-  /** Returns the action that passes an outcome to the waiters. The dispatch's end passes null. */
-  private Consumer<@Nullable FetchOutcome> shareFetch(RecordKey key) {
+  /** Lets other queries wait for the outcome, which is null if {@code scope} is closed first. */
+  private MemberRequest shareFetch(Fetch fetch, CallScope scope) {
+    RecordKey key = fetch.miss.key;
     List<Consumer<@Nullable FetchOutcome>> waiters = new ArrayList<>(0);
     cache.getFetchWaiters().put(key, waiters);
+    sharedFetchCount++;
     boolean[] isPublished = {false};
     Consumer<@Nullable FetchOutcome> publisher =
         entry -> {
           if (!isPublished[0]) {
             isPublished[0] = true;
+            sharedFetchCount--;
             cache.getFetchWaiters().remove(key);
             waiters.forEach(waiter -> waiter.accept(entry));
           }
         };
-    collector.addCancellation(() -> publisher.accept(null));
-    return publisher;
+    scope.addCancellation(() -> publisher.accept(null));
+    return createRequest(fetch, () -> fetch.miss.read.isPending() || !waiters.isEmpty(), publisher);
   }
 
-  private MemberRequest createRequest(Fetch fetch, Consumer<@Nullable FetchOutcome> publisher) {
+  private MemberRequest createRequest(Fetch fetch) {
+    return createRequest(fetch, fetch.miss.read::isPending, _ -> {});
+  }
+
+  private MemberRequest createRequest(
+      Fetch fetch, BooleanSupplier isAwaited, Consumer<@Nullable FetchOutcome> publisher) {
     dispatch.counters().fetches.increment();
     return new MemberRequest(
         fetch.miss.read.member,
         fetch.target,
+        isAwaited,
         this::decodeReply,
         result -> publisher.accept(handleReply(fetch, result)));
   }
@@ -351,7 +382,7 @@ final class RecordReads {
       return;
     }
     if (read.exceededRowLimit < rowLimit) {
-      members.sendLateRequest(createRequest(fetch, _ -> {}));
+      members.sendLateRequest(createRequest(fetch));
     } else if (abandonRead(read)) {
       members.sendSubquery(read.member);
     }

@@ -3,7 +3,6 @@ package org.peerquery.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
@@ -12,8 +11,8 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 
 /**
- * Sends the requests of one dispatch for snapshots. Each goes directly to one replica, and to the
- * next if that fails or is slow. Confined to the event loop.
+ * Sends the requests of one scope for snapshots. Each goes directly to one replica, and to the next
+ * if that fails or is slow. Confined to the event loop.
  */
 final class ReplicaCalls {
   /**
@@ -46,7 +45,7 @@ final class ReplicaCalls {
     }
 
     boolean canHedge() {
-      return !isFinished && collector.isPending(request.read().index()) && hasUnaskedReplica();
+      return !isFinished && hasUnaskedReplica();
     }
 
     void finishCall(SubqueryResult result) {
@@ -57,16 +56,13 @@ final class ReplicaCalls {
 
   private final Dispatch dispatch;
   private final ReplicaSelector replicas;
-  private final Predicate<String> isOutdatedMember;
-  private final ResultCollector collector;
+  private final CallScope scope;
   private final List<Call> allCalls = new ArrayList<>();
 
-  /** {@code isOutdatedMember} selects the mirrors that get no request. */
-  ReplicaCalls(Dispatch dispatch, ReplicaSelector replicas, Predicate<String> isOutdatedMember) {
+  ReplicaCalls(Dispatch dispatch, CallScope scope) {
     this.dispatch = dispatch;
-    this.replicas = replicas;
-    this.isOutdatedMember = isOutdatedMember;
-    this.collector = dispatch.collector();
+    this.scope = scope;
+    this.replicas = dispatch.replicas();
   }
 
   void sendRequests(List<MemberRequest> requests) {
@@ -75,6 +71,7 @@ final class ReplicaCalls {
     }
     List<Call> calls = requests.stream().map(Call::new).toList();
     allCalls.addAll(calls);
+    replicas.getRetryBudget().recordRequests(calls.size());
     sendCalls(calls);
     long minDelayMillis =
         dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT ? 0 : computeForcedDelayMillis();
@@ -87,7 +84,7 @@ final class ReplicaCalls {
   private Manifest omitOutdatedMirrors(Manifest manifest) {
     MirrorSet mirrors = manifest.mirrors();
     for (String holder : manifest.mirrors().holders()) {
-      if (isOutdatedMember.test(holder)) {
+      if (dispatch.isOutdatedMember().test(holder)) {
         mirrors = mirrors.setHolder(holder, false);
       }
     }
@@ -97,25 +94,29 @@ final class ReplicaCalls {
   }
 
   /**
-   * After {@code forcedDelayMillis} it hedges however many calls are slow, up to the coordinator's
-   * limit, since the outage of a site silences many replicas at once.
+   * After {@code forcedDelayMillis} it hedges however many calls are slow, within the {@link
+   * RetryBudget}, since the outage of a site silences many replicas at once.
    */
   private void scheduleHedge(List<Call> calls, long delayMillis, long forcedDelayMillis) {
     boolean isForced = forcedDelayMillis <= delayMillis;
     if (calls.stream().anyMatch(Call::canHedge)) {
-      collector.scheduleTask(
+      scope.scheduleTask(
           () -> {
-            List<Call> slowCalls = calls.stream().filter(Call::canHedge).toList();
+            List<Call> slowCalls =
+                calls.stream()
+                    .filter(call -> call.canHedge() && call.request.isAwaited().getAsBoolean())
+                    .toList();
             if (!slowCalls.isEmpty()
-                && (hasFewPendingCalls()
-                    || (isForced
-                        && replicas.reserveForcedHedges(slowCalls.size(), System.nanoTime())))) {
+                && (isForced || hasFewPendingCalls())
+                && replicas
+                    .getRetryBudget()
+                    .tryAcquire(slowCalls.size(), isForced, System.nanoTime())) {
               dispatch.counters().hedged.add(slowCalls.size());
               sendCalls(slowCalls);
             }
             scheduleHedge(
-                slowCalls,
-                2 * delayMillis,
+                calls,
+                Math.min(2 * delayMillis, Integer.MAX_VALUE),
                 isForced ? computeForcedDelayMillis() : forcedDelayMillis - delayMillis);
           },
           Math.min(delayMillis, forcedDelayMillis));
@@ -128,7 +129,9 @@ final class ReplicaCalls {
   }
 
   private long computeForcedDelayMillis() {
-    return QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline());
+    return Math.max(
+        ReplicaSelector.MIN_HEDGE_DELAY_MILLIS,
+        QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline()));
   }
 
   /** Sends each of {@code calls} to a replica that it has not been sent to. */
@@ -147,7 +150,7 @@ final class ReplicaCalls {
                   call.manifest.revision(),
                   call.hasUnaskedReplica()));
     }
-    dispatch.sendTargets(
+    scope.sendTargets(
         targets,
         Priority.IMMEDIATE,
         (index, result) ->
@@ -172,7 +175,12 @@ final class ReplicaCalls {
     }
     replicas.recordFailure(replica);
     call.failureCount++;
-    if (call.hasUnaskedReplica()) {
+    if (call.hasUnaskedReplica()
+        && call.request.isAwaited().getAsBoolean()
+        && (failure != UnreachedReason.OVERLOADED
+            || replicas
+                .getRetryBudget()
+                .tryAcquire(1, /* isRequired= */ true, System.nanoTime()))) {
       sendCalls(List.of(call));
     } else if (call.failureCount == call.askedReplicas.size()) {
       call.finishCall(result);

@@ -15,21 +15,14 @@ final class ReplicaSelector {
   static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Exceeds a member's usual pauses for garbage collection and scheduling. */
-  private static final long MIN_HEDGE_DELAY_MILLIS = 30;
+  static final long MIN_HEDGE_DELAY_MILLIS = 30;
 
   private static final int HEDGE_DELAY_FACTOR = 3;
   private static final double LATENCY_WEIGHT = 0.002;
 
-  /**
-   * The limit for each {@link #PENALTY_NANOS}. An outage needs few, since a replica that has lost
-   * to a hedge is then avoided. In an overload every read is slow, and hedges would sustain it.
-   */
-  static final int MAX_FORCED_HEDGE_COUNT = 2_000;
-
   private final Map<String, Long> failureNanos = new HashMap<>();
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private double meanLatencyNanos;
-  private long forcedHedgeStartNanos;
-  private int forcedHedgeCount;
 
   /**
    * Returns the first of the owner and the holders that has no recent failure, or else the one with
@@ -57,17 +50,8 @@ final class ReplicaSelector {
     return best;
   }
 
-  /** Returns whether one query may hedge {@code readCount} reads although most are slow. */
-  boolean reserveForcedHedges(int readCount, long nowNanos) {
-    if (forcedHedgeCount == 0 || nowNanos - forcedHedgeStartNanos > PENALTY_NANOS) {
-      forcedHedgeStartNanos = nowNanos;
-      forcedHedgeCount = 0;
-    }
-    if (forcedHedgeCount >= MAX_FORCED_HEDGE_COUNT) {
-      return false;
-    }
-    forcedHedgeCount += readCount;
-    return true;
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   void recordFailure(String replica) {

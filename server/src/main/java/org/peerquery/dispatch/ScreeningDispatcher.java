@@ -123,6 +123,8 @@ record ScreeningDispatcher(
             eventLoop,
             listener.getExecutor(),
             router,
+            replicas,
+            isOutdatedMember,
             summaries,
             layouts,
             selection,
@@ -131,9 +133,7 @@ record ScreeningDispatcher(
             collector,
             counters);
     counters.planned.add(subqueries.size());
-    MemberReads reads =
-        new MemberReads(
-            dispatch, checker, records, new ReplicaCalls(dispatch, replicas, isOutdatedMember));
+    MemberReads reads = new MemberReads(dispatch, checker, records);
     try {
       for (int index = 0;
           index < subqueries.size() && !deadline.isExpired() && !collector.isFinished();

@@ -157,6 +157,23 @@ class RecordReadsTest {
   }
 
   @Test
+  void fetchFillsTheCacheAfterItsQueryHasEnded() {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    findName(dispatcher, "Hamann");
+    replyPermit = new CompletableFuture<>();
+    Deadline cancelled = Deadline.afterMillis(9_000);
+    var first = searchName(dispatcher, "Kant", cancelled);
+    waitUntil("the member has the fetch", () -> taskCount.get() == 2);
+    cancelled.cancel();
+    assertThat(first.join().failure()).isEqualTo(UnreachedReason.TIMEOUT);
+
+    replyPermit.complete(true);
+
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(taskCount).hasValue(2);
+  }
+
+  @Test
   void memberWithTooManyRecordsGetsItsSubqueryAndNoSecondFetch() throws Exception {
     SqliteFixture.executeSql(
         directory,

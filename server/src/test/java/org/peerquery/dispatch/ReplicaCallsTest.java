@@ -225,15 +225,44 @@ class ReplicaCallsTest {
         .forEach(CompletableFuture::join);
 
     assertThat(((ScreeningDispatcher) dispatcher).counters().hedged.sum())
-        .isLessThan(ReplicaSelector.MAX_FORCED_HEDGE_COUNT + subqueries.size());
+        .isLessThan(RetryBudget.CAPACITY + 2L * subqueries.size());
   }
 
   @Test
-  void limitOfForcedHedgesIsRenewedWhenThePenaltiesEnd() {
-    ReplicaSelector selector = new ReplicaSelector();
-    assertThat(selector.reserveForcedHedges(ReplicaSelector.MAX_FORCED_HEDGE_COUNT, 0)).isTrue();
-    assertThat(selector.reserveForcedHedges(4, ReplicaSelector.PENALTY_NANOS)).isFalse();
-    assertThat(selector.reserveForcedHedges(4, ReplicaSelector.PENALTY_NANOS + 1)).isTrue();
+  void retryBudgetKeepsHalfForRequiredRetriesAndRefills() {
+    RetryBudget budget = new RetryBudget(0);
+    assertThat(budget.tryAcquire(RetryBudget.CAPACITY / 2 + 1, false, 0)).isTrue();
+    assertThat(budget.tryAcquire(1, false, 0)).isFalse();
+    assertThat(budget.tryAcquire(RetryBudget.CAPACITY / 2 - 1, true, 0)).isTrue();
+    assertThat(budget.tryAcquire(1, true, 0)).isFalse();
+
+    budget.recordRequests((int) (1.5 / RetryBudget.TOKENS_PER_REQUEST));
+    assertThat(budget.tryAcquire(1, true, 0)).isTrue();
+    assertThat(budget.tryAcquire(1, true, 0)).isFalse();
+    assertThat(budget.tryAcquire(1, false, RetryBudget.REFILL_NANOS)).isTrue();
+  }
+
+  @Test
+  void overloadedOwnerIsRetriedAtAMirrorOnlyWithinTheBudget() throws SQLException {
+    network.addSnapshot(
+        OWNER_INDEX,
+        OWNER,
+        1,
+        (tasks, listener) ->
+            listener.accept(
+                SubqueryEvaluator.Completion.failTasks(tasks, UnreachedReason.OVERLOADED)));
+    addSnapshot(6, 1, "Kant");
+    assertThat(findName(pinSnapshot(1, "p6"), "Kant")).isEqualTo(createResult(1, "Kant"));
+
+    NettyTransport transport = network.getPeer(4).getTransport();
+    Dispatcher exhausted =
+        TestNetwork.createDirectDispatcher(transport, new Relay(transport), new MemoryPool(0))
+            .pinManifests(createManifests(1, "p6"));
+    ((ScreeningDispatcher) exhausted)
+        .replicas()
+        .getRetryBudget()
+        .tryAcquire(Integer.MAX_VALUE, true, System.nanoTime());
+    assertThat(findName(exhausted, "Kant").failure()).isEqualTo(UnreachedReason.OVERLOADED);
   }
 
   @Test
