@@ -26,6 +26,7 @@ final class JoinPath {
       List<ColumnPair> equalities,
       Map<Integer, Domain> tests) {}
 
+  private final RecordSchema schema;
   private final int id;
   private final Step step;
 
@@ -34,7 +35,8 @@ final class JoinPath {
 
   private final int anchorTable;
 
-  JoinPath(int id, Step step) {
+  JoinPath(RecordSchema schema, int id, Step step) {
+    this.schema = schema;
     this.id = id;
     this.step = step;
     JoinPath parent = step.parent();
@@ -45,6 +47,10 @@ final class JoinPath {
     }
     joins = List.copyOf(steps);
     anchorTable = parent == null ? step.tableIndex() : parent.anchorTable;
+  }
+
+  RecordSchema getSchema() {
+    return schema;
   }
 
   int getId() {

@@ -62,7 +62,7 @@ public final class RecordSchema {
     return pathsByStep.computeIfAbsent(
         step,
         _ -> {
-          paths.add(new JoinPath(getFirstPathId() + paths.size(), step));
+          paths.add(new JoinPath(this, getFirstPathId() + paths.size(), step));
           return paths.getLast();
         });
   }
@@ -73,11 +73,7 @@ public final class RecordSchema {
         sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
     BitSet shape = (BitSet) neededShape.clone();
     shape.or(shared);
-    List<JoinPath> shapePaths =
-        shape.stream()
-            .filter(id -> id >= getFirstPathId())
-            .mapToObj(id -> paths.get(id - getFirstPathId()))
-            .toList();
+    List<JoinPath> shapePaths = listPaths(shape);
     shared.or(shape);
     shapePaths.stream().filter(JoinPath::repeatsTable).forEach(path -> shared.clear(path.getId()));
     RecordQuery query =
@@ -87,6 +83,13 @@ public final class RecordSchema {
       queries.pollFirstEntry();
     }
     return query;
+  }
+
+  synchronized List<JoinPath> listPaths(BitSet shape) {
+    return shape.stream()
+        .filter(id -> id >= getFirstPathId())
+        .mapToObj(id -> paths.get(id - getFirstPathId()))
+        .toList();
   }
 
   private int getFirstPathId() {

@@ -84,6 +84,11 @@ public final class RecordSet {
     return true;
   }
 
+  /** Returns a set not to be modified. */
+  BitSet getShape() {
+    return shape;
+  }
+
   List<Row> getRows(int tableIndex) {
     TableRows table = findTable(tableIndex);
     return table == null ? List.of() : table.rows;

@@ -17,6 +17,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.StateChange;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -74,6 +75,11 @@ public final class CircuitBreaker implements SubqueryEvaluator {
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     delegate.findCurrentSummary(listener);
+  }
+
+  @Override
+  public void awaitChange(Consumer<@Nullable StateChange> listener) {
+    delegate.awaitChange(listener);
   }
 
   @Override

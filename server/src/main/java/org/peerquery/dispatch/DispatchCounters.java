@@ -26,29 +26,27 @@ final class DispatchCounters {
   /** The subqueries and fetches, once for each replica that was asked. */
   final LongAdder sent = new LongAdder();
 
+  /** The cached fetches that a live member's commit has left valid, and the others. */
+  final LongAdder keptFetches = new LongAdder();
+
+  final LongAdder outdatedFetches = new LongAdder();
+
   final LongAdder hedged = new LongAdder();
   final LongAdder summaryBytes = new LongAdder();
 
   Map<String, Long> getTotals() {
-    return new TreeMap<>(
-        Map.of(
-            "dispatch_planned_subqueries",
-            planned.sum(),
-            "dispatch_candidate_subqueries",
-            candidates.sum(),
-            "dispatch_assembled_subqueries",
-            assembled.sum(),
-            "dispatch_record_fetches",
-            fetches.sum(),
-            "dispatch_shared_fetches",
-            sharedFetches.sum(),
-            "dispatch_sent_subqueries",
-            sent.sum(),
-            "dispatch_cached_results",
-            cached.sum(),
-            "dispatch_hedged_subqueries",
-            hedged.sum(),
-            "dispatch_summary_bytes",
-            summaryBytes.sum()));
+    Map<String, Long> totals = new TreeMap<>();
+    totals.put("dispatch_planned_subqueries", planned.sum());
+    totals.put("dispatch_candidate_subqueries", candidates.sum());
+    totals.put("dispatch_assembled_subqueries", assembled.sum());
+    totals.put("dispatch_record_fetches", fetches.sum());
+    totals.put("dispatch_shared_fetches", sharedFetches.sum());
+    totals.put("dispatch_sent_subqueries", sent.sum());
+    totals.put("dispatch_cached_results", cached.sum());
+    totals.put("dispatch_hedged_subqueries", hedged.sum());
+    totals.put("dispatch_summary_bytes", summaryBytes.sum());
+    totals.put("dispatch_kept_fetches", keptFetches.sum());
+    totals.put("dispatch_outdated_fetches", outdatedFetches.sum());
+    return totals;
   }
 }

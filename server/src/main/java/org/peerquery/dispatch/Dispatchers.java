@@ -37,10 +37,11 @@ public final class Dispatchers {
     GroupDirectory groups = new GroupDirectory(transport, addressBook, mode);
     TargetRouter router = new TargetRouter(transport, relay, groups::getGroups);
     DispatchCounters counters = new DispatchCounters();
-    SummaryStore summaries =
-        new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
-    groups.startWatching(summaries);
     RecordCache records = new RecordCache(addressBook, RECORD_BUDGET_BYTES);
+    SummaryStore summaries =
+        new SummaryStore(
+            transport, router, records, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
+    groups.startWatching(summaries);
     addressBook.addChangeListener(records::updateMembers);
     return new ScreeningDispatcher(
         transport.getEventLoop(), router, summaries, records, counters, addressBook::isOutdated);

@@ -171,7 +171,6 @@ final class MemberReads {
 
   private void markOutdated(String peer, DataSummary summary) {
     dispatch.summaries().markOutdated(peer, summary);
-    cache.dropState(peer, summary.getId());
   }
 
   /** Assembles the subquery, so the event loop must not call this. Thread-safe. */

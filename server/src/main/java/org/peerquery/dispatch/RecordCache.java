@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,12 +156,20 @@ final class RecordCache {
     dropStates((peer, state) -> !state.replicas.equals(listReplicas(peer)));
   }
 
-  /** Drops the state of {@code peer} if it has {@code id}. */
-  void dropState(String peer, long id) {
+  /** Drops the state of {@code peer} if it has {@code id}, and returns its entries by fetch key. */
+  Map<Object, FetchOutcome> takeEntries(String peer, long id) {
+    Map<Object, FetchOutcome> taken = new IdentityHashMap<>();
     State state = states.get(peer);
     if (state != null && state.id == id) {
+      for (RecordKey key : state.keys) {
+        FetchOutcome entry = getEntries().policy().getIfPresentQuietly(key);
+        if (entry != null) {
+          taken.put(key.fetchKey, entry);
+        }
+      }
       removeState(peer, state);
     }
+    return taken;
   }
 
   private synchronized @Nullable State replaceState(String peer, long id, long manifestRevision) {

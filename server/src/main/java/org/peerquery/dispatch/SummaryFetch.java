@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.StateChange;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.NettyTransport;
 
@@ -17,6 +18,7 @@ final class SummaryFetch {
   private final TargetRouter router;
   private final SummaryProto.SummaryRequest request;
   private long receivedBytes;
+  private @Nullable StateChange change;
 
   /** {@code request} names the summary, and has no blocks. */
   SummaryFetch(NettyTransport transport, TargetRouter router, SummaryProto.SummaryRequest request) {
@@ -37,8 +39,7 @@ final class SummaryFetch {
             reply ->
                 reply.length == 0
                     ? CompletableFuture.<@Nullable DataSummary>completedFuture(null)
-                    : requestBlocks(
-                        transferFactory.apply(parseMessage(SummaryProto.Outline.parser(), reply))))
+                    : requestBlocks(transferFactory.apply(readOutline(reply))))
         .handleAsync((summary, _) -> summary, transport.getEventLoop());
   }
 
@@ -46,12 +47,27 @@ final class SummaryFetch {
     return receivedBytes;
   }
 
+  /** Returns what has changed since the request's base summary, or null if that is unknown. */
+  @Nullable StateChange findChange() {
+    return change;
+  }
+
+  private SummaryProto.Outline readOutline(byte[] reply) {
+    SummaryProto.Outline outline = parseMessage(SummaryProto.Outline.parser(), reply);
+    change = outline.hasChange() ? StateChange.fromProto(outline.getChange()) : null;
+    return outline;
+  }
+
   private CompletableFuture<@Nullable DataSummary> requestBlocks(SummaryTransfer transfer) {
     if (transfer.listNextBlocks().isEmpty()) {
       return CompletableFuture.completedFuture(transfer.getSummary());
     }
     return sendRequest(
-            request.toBuilder().clearSemiJoins().addAllBlocks(transfer.listNextBlocks()).build())
+            request.toBuilder()
+                .clearSemiJoins()
+                .clearBaseSummaryId()
+                .addAllBlocks(transfer.listNextBlocks())
+                .build())
         .thenCompose(
             reply -> {
               transfer.addBlocks(reply);

@@ -13,6 +13,7 @@ import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
+import org.peerquery.storage.summary.StateChange;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.RequestHandler;
@@ -46,21 +47,26 @@ final class SummaryService implements RequestHandler {
   public CompletableFuture<byte[]> handleRequest(Message message) {
     var request = parseMessage(SummaryProto.SummaryRequest.parser(), message.payload());
     if (request.getPeer().equals(transport.getLocalName())) {
-      CompletableFuture<@Nullable DataSummary> summary = new CompletableFuture<>();
+      CompletableFuture<byte[]> reply = new CompletableFuture<>();
       SubqueryEvaluator source =
           request.getSnapshotOwner().isEmpty()
               ? evaluator
               : snapshots.findSnapshot(request.getSnapshotOwner(), request.getSnapshotId());
       if (source == null) {
-        summary.complete(null);
+        reply.complete(new byte[0]);
       } else {
         for (ByteString encoding : request.getSemiJoinsList()) {
           // The parsed bytes would retain the whole payload.
           source.requestFilter(new SemiJoin(Messages.wrapBytes(encoding.toByteArray())));
         }
-        source.findCurrentSummary(summary::complete);
+        source.awaitChange(
+            change ->
+                source.findCurrentSummary(
+                    summary ->
+                        reply.completeAsync(
+                            () -> readSummary(summary, change, request), Runnable::run)));
       }
-      return summary.thenApply(current -> readSummary(current, request));
+      return reply;
     }
     if (request.getBlocksCount() == 0) {
       return forwardRequest(request.getPeer(), message.payload());
@@ -79,13 +85,19 @@ final class SummaryService implements RequestHandler {
   }
 
   private static byte[] readSummary(
-      @Nullable DataSummary summary, SummaryProto.SummaryRequest request) {
+      @Nullable DataSummary summary,
+      @Nullable StateChange change,
+      SummaryProto.SummaryRequest request) {
     if (summary == null) {
       return new byte[0];
     }
-    return request.getBlocksCount() == 0
-        ? SummaryTransfer.createOutline(summary).toByteArray()
-        : SummaryTransfer.readBlocks(summary, request.getBlocksList());
+    if (request.getBlocksCount() > 0) {
+      return SummaryTransfer.readBlocks(summary, request.getBlocksList());
+    }
+    SummaryProto.Outline outline = SummaryTransfer.createOutline(summary);
+    return change != null && change.connectsSummaries(request.getBaseSummaryId(), summary.getId())
+        ? outline.toBuilder().setChange(change.toProto()).build().toByteArray()
+        : outline.toByteArray();
   }
 
   private CompletableFuture<byte[]> forwardRequest(String peer, byte[] payload) {

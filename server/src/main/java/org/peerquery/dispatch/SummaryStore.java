@@ -85,6 +85,7 @@ final class SummaryStore {
   private final NettyTransport transport;
   private final TargetRouter router;
   private final ReplicaSelector replicas = new ReplicaSelector();
+  private final RecordCarryOver carryOver;
   private final MemoryPool budget;
   private final DispatchCounters counters;
   private final long speculativeBytes;
@@ -99,7 +100,12 @@ final class SummaryStore {
 
   /** A summary is held without the filters that do not fit in {@code budget}. */
   SummaryStore(
-      NettyTransport transport, TargetRouter router, MemoryPool budget, DispatchCounters counters) {
+      NettyTransport transport,
+      TargetRouter router,
+      RecordCache records,
+      MemoryPool budget,
+      DispatchCounters counters) {
+    this.carryOver = new RecordCarryOver(transport, router, records, counters);
     this.counters = counters;
     this.transport = transport;
     this.router = router;
@@ -148,7 +154,7 @@ final class SummaryStore {
     Entry entry = entries.get(peer);
     if (entry != null && summary.equals(entry.current)) {
       entry.current = null;
-      entry.countdown.accumulateAndGet(MIN_BACKOFF + entry.fetchCost, Math::min);
+      entry.countdown.accumulateAndGet(1 + entry.fetchCost, Math::min);
     }
   }
 
@@ -223,6 +229,8 @@ final class SummaryStore {
           .setSnapshotOwner(entry.peer)
           .setSnapshotId(manifest.snapshotId());
       entry.semiJoins.drainRequests().forEach(each -> request.addSemiJoins(each.encoding()));
+    } else if (entry.stored != null) {
+      request.setBaseSummaryId(entry.stored.getId());
     }
     SummaryFetch fetch = new SummaryFetch(transport, router, request.build());
     var _ =
@@ -243,6 +251,13 @@ final class SummaryStore {
                             .toList());
                   } else {
                     entry.fetchCost = (int) (fetch.getReceivedBytes() / BYTES_PER_SUBQUERY);
+                    DataSummary base = entry.stored;
+                    if (manifest == null
+                        && base != null
+                        && summary != null
+                        && base.getId() != summary.getId()) {
+                      carryOver.replaceState(entry.peer, base, summary, fetch.findChange());
+                    }
                     finishFetch(entry, summary, manifest == null);
                   }
                 });

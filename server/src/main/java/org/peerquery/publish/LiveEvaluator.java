@@ -11,6 +11,7 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.StateChange;
 
 /**
  * Evaluates the subqueries that name no snapshot, on the member's database, while the member is
@@ -78,6 +79,16 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
     DatabaseEvaluator current = findEvaluator(requestAdmission());
     if (current != null) {
       current.findCurrentSummary(listener);
+    } else {
+      listener.accept(null);
+    }
+  }
+
+  @Override
+  public void awaitChange(Consumer<@Nullable StateChange> listener) {
+    DatabaseEvaluator current = findEvaluator(requestAdmission());
+    if (current != null) {
+      current.awaitChange(listener);
     } else {
       listener.accept(null);
     }

@@ -30,25 +30,24 @@ final class PlannedNames implements RecordBody {
 
   /** {@code tables} is a FROM clause. */
   PlannedNames(String peer, Layout layout, String tables) {
-    planned =
-        new Planner()
-            .planQuery(
-                new MappingGraph(
-                    1, new TreeMap<>(Map.of(peer, layout)), new TreeMap<>(), new TreeMap<>()),
-                peer,
-                new QueryParser()
-                    .parseQuery(
-                        "SELECT name FROM " + tables + " WHERE name = 'Kant'",
-                        List.of(),
-                        peer,
-                        layout),
-                Deadline.afterMillis(30_000))
-            .goalPlans()
-            .values()
-            .iterator()
-            .next()
-            .subqueries()
-            .getFirst();
+    planned = planSubquery(peer, layout, "SELECT name FROM " + tables + " WHERE name = 'Kant'");
+  }
+
+  /** Returns the subquery of {@code sql} in a network that has only {@code peer}. */
+  static PeerSubquery planSubquery(String peer, Layout layout, String sql) {
+    return new Planner()
+        .planQuery(
+            new MappingGraph(
+                1, new TreeMap<>(Map.of(peer, layout)), new TreeMap<>(), new TreeMap<>()),
+            peer,
+            new QueryParser().parseQuery(sql, List.of(), peer, layout),
+            Deadline.afterMillis(30_000))
+        .goalPlans()
+        .values()
+        .iterator()
+        .next()
+        .subqueries()
+        .getFirst();
   }
 
   List<PeerSubquery> listSubqueries() {

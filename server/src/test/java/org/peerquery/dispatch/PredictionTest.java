@@ -66,11 +66,34 @@ class PredictionTest {
   void fetchFromANewStateIsNotCachedUnderTheOldOne() throws Exception {
     startNetwork(TABLES_ONLY);
     long stateId = findStateId(PersonDatabase.selectName("Herder"));
+    RecordCache cache = ((ScreeningDispatcher) dispatcher).records();
+    long byteCount = cache.getByteCount();
 
     database.executeSql("INSERT INTO person VALUES ('Fichte')");
 
     assertThat(findStateId(PersonDatabase.selectName("Kant"))).isNotIn(0L, stateId);
-    assertThat(((ScreeningDispatcher) dispatcher).records().getByteCount()).isZero();
+    assertThat(cache.getByteCount()).isLessThanOrEqualTo(byteCount);
+  }
+
+  @Test
+  void recordsOutlastACommitThatDoesNotAffectThem() throws Exception {
+    startNetwork(TABLES_ONLY);
+    DispatchCounters counters = ((ScreeningDispatcher) dispatcher).counters();
+    // The first scan has nothing to compare with.
+    database.executeSql("INSERT INTO person VALUES ('Fichte')");
+    waitForPrediction();
+    cacheResult("Kant");
+    cacheResult("Fichte");
+
+    database.executeSql("UPDATE person SET name = 'Herder' WHERE name = 'Fichte'");
+    waitForPrediction();
+    waitUntil(
+        "the coordinator has tested both fetches",
+        () -> counters.keptFetches.sum() > 0 && counters.outdatedFetches.sum() == 1);
+
+    assertThat(isPredicted("Kant", createResult("Kant"))).isTrue();
+    assertThat(findName("Fichte")).isEqualTo(SubqueryResult.EMPTY);
+    assertThat(findName("Herder")).isEqualTo(createResult("Herder"));
   }
 
   @Test

@@ -136,11 +136,12 @@ public final class TestNetwork implements AutoCloseable {
       NettyTransport transport, Relay relay, MemoryPool summaryBudget) {
     TargetRouter router = new TargetRouter(transport, relay, () -> RelayGroups.NONE);
     DispatchCounters counters = new DispatchCounters();
+    RecordCache records = new RecordCache(new StaticAddressBook(), 1 << 20);
     return new ScreeningDispatcher(
         transport.getEventLoop(),
         router,
-        new SummaryStore(transport, router, summaryBudget, counters),
-        new RecordCache(new StaticAddressBook(), 1 << 20),
+        new SummaryStore(transport, router, records, summaryBudget, counters),
+        records,
         counters,
         _ -> false);
   }

@@ -19,6 +19,7 @@ import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.StateChange;
 import org.peerquery.storage.summary.SummaryFile;
 import org.peerquery.storage.summary.VersionedCache;
 
@@ -177,6 +178,15 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     } else {
       cache.confirmContents(
           contents, isCurrent -> listener.accept(isCurrent ? contents.summary() : null));
+    }
+  }
+
+  @Override
+  public void awaitChange(Consumer<@Nullable StateChange> listener) {
+    if (cache == null) {
+      listener.accept(null);
+    } else {
+      cache.awaitChange(listener);
     }
   }
 

@@ -14,6 +14,8 @@ public final class EvaluatorCounters {
     /** Subqueries that a value filter answered without SQL. */
     CACHED_SUBQUERIES,
     FILTER_BUILDS,
+    /** Scans of the database for the rows that a commit has changed. */
+    CHANGE_SCANS,
     /** Moves of a task that used up its time slice, or overlapped a write, to a lower queue. */
     DEMOTIONS,
     REFUSALS,

@@ -11,6 +11,7 @@ import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
+import org.peerquery.storage.summary.StateChange;
 
 /** Evaluates subqueries on the member's own database. */
 public interface SubqueryEvaluator {
@@ -29,6 +30,14 @@ public interface SubqueryEvaluator {
    * Does not block: for a database server, {@code listener} runs later and on another thread.
    */
   default void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+    listener.accept(null);
+  }
+
+  /**
+   * Passes {@code listener} the change that has led to the latest summary, or null if that is
+   * unknown. If the rows of a commit are being searched, it runs afterwards, on another thread.
+   */
+  default void awaitChange(Consumer<@Nullable StateChange> listener) {
     listener.accept(null);
   }
 

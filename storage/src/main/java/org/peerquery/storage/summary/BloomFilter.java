@@ -37,6 +37,11 @@ final class BloomFilter {
   /** This gives about 5%. */
   private static final int MAX_ENTRIES_PER_WORD = 9;
 
+  /** The shares of set bits that give about 0.5% false positives, and about 5%. */
+  private static final double MAX_DENSITY = 0.2;
+
+  private static final double MAX_DENSITY_AT_MAX_WORDS = 0.45;
+
   /** Collects the hashes of a filter, whose size follows from their number. Used once. */
   static final class Entries {
     private final IntStream.Builder hashes = IntStream.builder();
@@ -112,6 +117,20 @@ final class BloomFilter {
       throw Messages.createError("invalid value filter length of " + wordCount + " words");
     }
     return wordCount;
+  }
+
+  /** Returns a copy that also has {@code values}, or null if a new filter would be much better. */
+  @Nullable BloomFilter withValues(List<Object> values) {
+    Entries entries = new Entries();
+    values.forEach(entries::addValue);
+    BloomFilter copy = new BloomFilter(words.clone());
+    entries.hashes.build().forEach(copy::addHash);
+    long bitCount = 0;
+    for (long word : copy.words) {
+      bitCount += Long.bitCount(word);
+    }
+    double maxDensity = words.length < MAX_WORDS ? MAX_DENSITY : MAX_DENSITY_AT_MAX_WORDS;
+    return bitCount <= maxDensity * Long.SIZE * words.length ? copy : null;
   }
 
   int getWordCount() {

@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * Builds the {@link BloomFilter value filters} of often searched columns, one at a time, on a
  * thread and a connection of their own. Thread-safe.
  *
- * <p>A commit drops all filters. A column is read again only once its lookups in one version have
- * cost as much as its last build, so rebuilding at most doubles the work of having no filter, and a
- * file that is often written gets none (journal/writes.md).
+ * <p>A commit drops all filters, unless the {@link ChangeScanner} keeps them. A column is read
+ * again only once its lookups in one version have cost as much as its last build, so rebuilding at
+ * most doubles the work of having no filter, and a file that is often written gets none
+ * (journal/writes.md).
  */
 final class FilterBuilder {
   private static final int MIN_LOOKUPS_BEFORE_BUILD = 2;
@@ -76,7 +77,7 @@ final class FilterBuilder {
     Candidate candidate = candidates.get(key);
     if (candidate == null) {
       if (candidates.size() < MAX_TRACKED_COLUMNS
-          && findFilteredColumn(catalog.getSchema(), key) != null) {
+          && findFilteredColumn(catalog, catalog.getSchema(), key) != null) {
         candidates.put(key, new Candidate());
       }
     } else if (++candidate.lookupCount >= candidate.requiredLookupCount
@@ -120,7 +121,7 @@ final class FilterBuilder {
       Schema schema;
       try (session) {
         schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
-        filter = buildFilter(session, version, schema, key, budget);
+        filter = buildFilter(catalog, session, version, schema, key, budget);
       }
       if (filter != null) {
         listener.handleFilter(version, schema, key, filter);
@@ -141,10 +142,10 @@ final class FilterBuilder {
    * Returns null if the column gets no filter or has too many values, or if {@code session} has
    * read another state than {@code version}, as a new connection to a standby does.
    */
-  private @Nullable BloomFilter buildFilter(
-      Session session, Version version, Schema schema, long key, WorkBudget budget)
+  static @Nullable BloomFilter buildFilter(
+      Catalog catalog, Session session, Version version, Schema schema, long key, WorkBudget budget)
       throws SQLException {
-    PublishedColumn column = findFilteredColumn(schema, key);
+    PublishedColumn column = findFilteredColumn(catalog, schema, key);
     if (column == null) {
       return null;
     }
@@ -167,7 +168,8 @@ final class FilterBuilder {
   }
 
   /** A server reads the column with or without an index, and saves a scan for each lookup then. */
-  private @Nullable PublishedColumn findFilteredColumn(Schema schema, long key) {
+  private static @Nullable PublishedColumn findFilteredColumn(
+      Catalog catalog, Schema schema, long key) {
     int tableIndex = (int) (key >>> Integer.SIZE);
     PublishedTable table =
         tableIndex < schema.tables().size() ? schema.tables().get(tableIndex) : null;

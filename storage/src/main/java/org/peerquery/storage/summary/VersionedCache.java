@@ -1,7 +1,10 @@
 package org.peerquery.storage.summary;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.StateWatch;
@@ -9,12 +12,15 @@ import org.peerquery.storage.connector.StateWatch.Status;
 import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.scheduler.Threads;
 
 /**
  * Holds the {@link DataSummary} of a database while that is unchanged. Thread-safe.
  *
- * <p>A summary begins without filters, which already lets the relay keep results, and gets them
- * from the {@link FilterBuilder} or, after a restart, from the {@link SummaryFile}. An answer
+ * <p>A summary begins without filters, which already lets coordinators keep records, and gets them
+ * from the {@link FilterBuilder} or, after a restart, from the {@link SummaryFile}. After a commit,
+ * the {@link ChangeScanner} derives the next summary from it, if the database allows. An answer
  * counts only if {@link #confirmContents}, called after the task arrived, finds the version of the
  * contents still current. Stable versions never recur, so that one was also current for everything
  * that was read into the contents, and no commit can be missed.
@@ -23,14 +29,23 @@ public final class VersionedCache {
   /** A live database rebuilds its filters after each commit, and so has few. */
   private static final int MAX_FILTER_COUNT = 12;
 
-  /** What is known about one version of the database. */
-  public record Contents(Version version, Schema schema, DataSummary summary) {}
+  /**
+   * What is known about one version of the database.
+   *
+   * @param change null unless a scan has compared the version with an earlier one
+   */
+  public record Contents(
+      Version version, Schema schema, DataSummary summary, @Nullable StateChange change) {}
 
   private final Catalog catalog;
   private final EvaluatorCounters counters;
   private final StateWatch watch;
   private final FilterBuilder builder;
   private final @Nullable SummaryFile summaryFile;
+  private final ChangeScanner scanner;
+  private final List<Runnable> scanWaiters = new ArrayList<>(0);
+  private @Nullable Thread scanThread;
+  private boolean isClosed;
   private boolean hasAdoptedVersion;
   private volatile @Nullable Contents current;
 
@@ -44,12 +59,13 @@ public final class VersionedCache {
     this.counters = counters;
     this.watch = watch;
     this.builder = new FilterBuilder(catalog, watch, this::addFilter);
+    this.scanner = new ChangeScanner(catalog, version -> key -> recordLookup(version, key));
   }
 
   /** {@code schema} is that of an open snapshot of {@code stableVersion}, code rows included. */
   public synchronized void adoptVersion(Version stableVersion, Schema schema) {
     Contents contents = findContents();
-    if (contents == null || !contents.version.equals(stableVersion)) {
+    if (scanThread == null && (contents == null || !contents.version.equals(stableVersion))) {
       builder.resetLookupCounts();
       DataSummary summary =
           DataSummary.createEmpty(
@@ -61,7 +77,7 @@ public final class VersionedCache {
       hasAdoptedVersion = true;
       Contents adopted =
           new Contents(
-              stableVersion, schema, saved == null ? summary : summary.withFiltersOf(saved));
+              stableVersion, schema, saved == null ? summary : summary.withFiltersOf(saved), null);
       current = adopted;
       // A busy server has left the version already, and no filter must be built for it.
       confirmContents(adopted, _ -> {});
@@ -92,8 +108,37 @@ public final class VersionedCache {
         });
   }
 
+  /** See {@link SubqueryEvaluator#awaitChange}. */
+  public void awaitChange(Consumer<@Nullable StateChange> listener) {
+    Contents contents = current;
+    if (contents != null && Catalog.isEmbedded(catalog.getConfig())) {
+      confirmContents(contents, _ -> {});
+    }
+    Runnable waiter =
+        () -> {
+          Contents latest = current;
+          listener.accept(latest == null ? null : latest.change);
+        };
+    synchronized (this) {
+      if (scanThread != null) {
+        scanWaiters.add(waiter);
+        return;
+      }
+    }
+    waiter.run();
+  }
+
   public void closeCache() {
     builder.closeBuilder();
+    Thread running;
+    synchronized (this) {
+      isClosed = true;
+      running = scanThread;
+    }
+    if (running != null) {
+      running.interrupt();
+      Threads.joinThreads(List.of(running));
+    }
   }
 
   private void recordLookup(Version version, long key) {
@@ -104,8 +149,37 @@ public final class VersionedCache {
   }
 
   private synchronized void dropContents(Version staleVersion) {
-    if (current != null && current.version.equals(staleVersion)) {
-      current = null;
+    Contents stale = current;
+    if (stale == null || !stale.version.equals(staleVersion)) {
+      return;
+    }
+    current = null;
+    if (!isClosed && scanner.mayScan()) {
+      Thread thread =
+          DaemonThreads.createReplaceableBuilder()
+              .name("change-scan")
+              .unstarted(() -> runScan(stale));
+      scanThread = DaemonThreads.tryStartThread(thread) ? thread : null;
+    }
+  }
+
+  private void runScan(Contents stale) {
+    Contents scanned = null;
+    try {
+      scanned = scanner.scanDatabase(stale);
+    } finally {
+      List<Runnable> waiters;
+      synchronized (this) {
+        current = scanned;
+        scanThread = null;
+        waiters = List.copyOf(scanWaiters);
+        scanWaiters.clear();
+      }
+      counters.addCount(Counter.CHANGE_SCANS, 1);
+      waiters.forEach(Runnable::run);
+    }
+    if (scanned != null && scanned.summary.getFilterCount() > 0) {
+      saveSummary(scanned);
     }
   }
 
@@ -118,11 +192,19 @@ public final class VersionedCache {
           || current.schema.fingerprint() != schema.fingerprint()) {
         return;
       }
-      contents = new Contents(version, current.schema, current.summary.withFilter(key, filter));
+      contents =
+          new Contents(
+              version, current.schema, current.summary.withFilter(key, filter), current.change);
       current = contents;
     }
-    // Another process could not tell that the filter was read from a temporary replacement.
+    saveSummary(contents);
+    counters.addCount(Counter.FILTER_BUILDS, 1);
+  }
+
+  private void saveSummary(Contents contents) {
+    // Another process could not tell that a filter was read from a temporary replacement.
     SummaryFile file = summaryFile;
+    Version version = contents.version;
     if (file != null && version.findPersistentKey() != null) {
       watch.checkVersion(
           version,
@@ -132,6 +214,5 @@ public final class VersionedCache {
             }
           });
     }
-    counters.addCount(Counter.FILTER_BUILDS, 1);
   }
 }

@@ -316,12 +316,12 @@ class VersionedCacheTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "WAL"})
-  void seesEveryCommitWhileFiltersAreRebuilt(String journalMode) throws Exception {
+  void seesEveryCommitWhileFiltersAreUpdated(String journalMode) throws Exception {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
       Jdbc.executeSql(writer, "PRAGMA synchronous = OFF");
       Deadline deadline = Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS);
-      for (int index = 0; evaluator.getCounters().getTotal(Counter.FILTER_BUILDS) < 3; index++) {
+      for (int index = 0; index < 150; index++) {
         assertThat(deadline.isExpired()).isFalse();
         String name = "name" + index;
         if (index % 50 == 49) {
