@@ -17,6 +17,7 @@ import org.peerquery.client.PeerClient;
 import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.config.PeerConfig;
 
 /**
  * Creates the ahead-of-time caches by recording real processes of the demo network under queries.
@@ -25,16 +26,46 @@ import org.peerquery.reference.NetworkDirectory;
  * ordinary peer thus never loads the SQL parser, the planner or the Raft library.
  */
 public final class CacheTrainer {
-  private static final int QUERY_COUNT = 1200;
+  private static final int QUERY_COUNT = 1500;
   private static final int CONCURRENT_QUERY_COUNT = 8;
   private static final long RECORDING_GRACE_MILLIS = 120_000;
   private static final String CLI_CACHE_NAME = "cli";
   private static final List<String> COVERAGE_FORMS = List.of("full", "compact", "reference");
-  private static final List<String> QUERIES =
+  private static final String SNAPSHOT_MEMBER = "leipzig";
+  private static final String RELAY = "dresden";
+
+  /** Gives each query another name, so that the coordinator fetches its records. */
+  private static final String LETTERS_SCRIPT =
+      """
+      CREATE TEMP TABLE numbers AS
+        WITH RECURSIVE series (n) AS (VALUES (10) UNION ALL SELECT n + 1 FROM series WHERE n < %d)
+        SELECT n FROM series;
+      INSERT INTO agent SELECT n, 'Müller' || n || 'x, Anna' FROM numbers;
+      INSERT INTO item SELECT n, 'On topic' || n, 1700 + n %% 200, 'Leipzig' FROM numbers;
+      INSERT INTO item_agent SELECT n, n, 'author' FROM numbers;
+      """
+          .formatted(QUERY_COUNT + 10);
+
+  /** {@code parameterFormat} can include the number of a row of {@link #LETTERS_SCRIPT}. */
+  private record TrainingQuery(String peer, String sql, String parameterFormat) {}
+
+  private static final List<TrainingQuery> QUERIES =
       List.of(
-          DemoNetwork.QUERY,
-          "SELECT d.title FROM document d JOIN creator c ON c.document_id = d.id WHERE c.name LIKE ? AND d.year BETWEEN 1700 AND 1900 ORDER BY d.title LIMIT 5",
-          "SELECT DISTINCT e.title FROM creator c JOIN document d ON d.id = c.document_id JOIN document e ON e.institution = d.institution WHERE c.name = ?");
+          new TrainingQuery(DemoNetwork.ASKING_PEER, DemoNetwork.QUERY, "Müller%dx, Anna"),
+          new TrainingQuery(
+              DemoNetwork.ASKING_PEER,
+              "SELECT d.title FROM document d JOIN creator c ON c.document_id = d.id WHERE c.name LIKE ? AND d.year BETWEEN 1700 AND 1900 ORDER BY d.title LIMIT 5",
+              "Müller%dx%%"),
+          new TrainingQuery(
+              DemoNetwork.ASKING_PEER,
+              "SELECT d.title, RECORD_PEER(d) FROM document d JOIN creator c ON c.document_id = d.id WHERE MATCH(c.name, ?)",
+              "anna mueller%dx"),
+          new TrainingQuery(
+              DemoNetwork.ASKING_PEER,
+              "SELECT DISTINCT e.title FROM creator c JOIN document d ON d.id = c.document_id JOIN document e ON e.institution = d.institution WHERE c.name = ? AND e.year < 1702",
+              DemoNetwork.PERSON),
+          new TrainingQuery(
+              RELAY, "SELECT title FROM correspondence WHERE last_name = ?", "Goethe"));
 
   /** Peers take roles in name order: bonn is the voter, dresden the relay, jena the coordinator. */
   private static final RoleCounts ROLE_COUNTS = new RoleCounts(1, 1, 1);
@@ -99,6 +130,7 @@ public final class CacheTrainer {
   private static void recordProcesses(Path workDirectory, Consumer<String> log)
       throws IOException, InterruptedException {
     NetworkDirectory network = DemoNetwork.createNetwork(workDirectory.resolve("network"));
+    addSnapshotMember(workDirectory.resolve("network").resolve("peers"));
     Path state = workDirectory.resolve("state");
     new ClusterInitializer(network, state, ROLE_COUNTS).initializeLoopback(null);
     List<String> jvmOptions = new ArrayList<>();
@@ -111,6 +143,8 @@ public final class CacheTrainer {
         ClusterClient client = new ClusterClient(new ClusterDirectory(state))) {
       ClusterFile running = cluster.startAll(network, null, jvmOptions);
       try {
+        // The recorded relay then answers as its mirror.
+        Cluster.stopPeers(List.of(running.getPeer(SNAPSHOT_MEMBER)), RECORDING_GRACE_MILLIS);
         sendRequests(running, client);
         Cluster.stopPeers(List.of(running.getPeer("vienna")), RECORDING_GRACE_MILLIS);
         runJava(
@@ -131,20 +165,32 @@ public final class CacheTrainer {
     }
   }
 
+  private static void addSnapshotMember(Path peersDirectory) throws IOException {
+    DemoNetwork.runScript(
+        peersDirectory.resolve(SNAPSHOT_MEMBER).resolve("catalog.db"), LETTERS_SCRIPT);
+    Files.writeString(
+        peersDirectory.resolve(SNAPSHOT_MEMBER).resolve(PeerConfig.FILE_NAME),
+        "publish: snapshot\nmirrors: [" + RELAY + "]\n",
+        StandardOpenOption.APPEND);
+    Files.writeString(
+        peersDirectory.resolve(RELAY).resolve(PeerConfig.FILE_NAME),
+        "mirror_capacity: 1GB\n",
+        StandardOpenOption.APPEND);
+  }
+
   private static void sendRequests(ClusterFile cluster, ClusterClient client) throws IOException {
     PeerClient asker = client.getPeerClient(cluster.getPeer(DemoNetwork.ASKING_PEER));
-    PeerClient relay = client.getPeerClient(cluster.getPeer("dresden"));
+    PeerClient relay = client.getPeerClient(cluster.getPeer(RELAY));
     Parallel.mapAll(
         IntStream.range(0, QUERY_COUNT).boxed().toList(),
         CONCURRENT_QUERY_COUNT,
         index -> {
-          int shape = index % (QUERIES.size() + 1);
-          String form = COVERAGE_FORMS.get(index / (QUERIES.size() + 1) % COVERAGE_FORMS.size());
-          return shape == QUERIES.size()
-              ? askQuery(
-                  relay, "SELECT title FROM correspondence WHERE last_name = ?", "Goethe", form)
-              : askQuery(
-                  asker, QUERIES.get(shape), shape == 1 ? "Goethe%" : DemoNetwork.PERSON, form);
+          TrainingQuery query = QUERIES.get(index % QUERIES.size());
+          return askQuery(
+              query.peer().equals(RELAY) ? relay : asker,
+              query.sql(),
+              String.format(Locale.ROOT, query.parameterFormat(), index + 10),
+              COVERAGE_FORMS.get(index % COVERAGE_FORMS.size()));
         });
     relay.sendRequest("GET", "/metrics", "");
     relay.sendRequest("GET", "/v1/network", "");

@@ -34,7 +34,7 @@ public final class DemoNetwork {
         if (Files.isDirectory(file)) {
           Files.createDirectories(copy);
         } else if (file.endsWith("catalog.sql")) {
-          createCatalog(copy.resolveSibling("catalog.db"), Files.readString(file));
+          runScript(copy.resolveSibling("catalog.db"), Files.readString(file));
         } else {
           Files.copy(file, copy);
         }
@@ -53,12 +53,13 @@ public final class DemoNetwork {
     }
   }
 
-  private static void createCatalog(Path file, String script) throws IOException {
+  /** Runs {@code script} on the SQLite database {@code file}, which it creates if necessary. */
+  static void runScript(Path file, String script) throws IOException {
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
         Statement statement = connection.createStatement()) {
       statement.executeUpdate("BEGIN;" + script + "COMMIT;");
     } catch (SQLException exception) {
-      throw new IOException("cannot create " + file + ": " + exception.getMessage(), exception);
+      throw new IOException("cannot write " + file + ": " + exception.getMessage(), exception);
     }
   }
 }

@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,9 @@ public final class Records {
   /** Occurs neither in an id nor in a URL. */
   public static final String SEPARATOR = "\n";
 
+  private static final char SEPARATOR_CHARACTER = '\n';
   private static final int DIGEST_BYTES = 16;
+  private static final int RECORD_CAPACITY = 64;
 
   /** Finds a stored row by its primary key. */
   public interface RowFinder<E extends Exception> {
@@ -119,56 +120,77 @@ public final class Records {
 
   /** Returns the record cell of a row that has no parent, without the peer's prefix. */
   public static String formatOwnRecord(Table table, Row row, RowNumbering numbering) {
-    StringBuilder id = new StringBuilder(table.name());
+    StringBuilder cell = new StringBuilder(RECORD_CAPACITY);
+    cell.append(table.name().replace(SEPARATOR_CHARACTER, ' '));
     if (lacksKey(table, row)) {
       byte[] digest = computeDigest(table, row);
       int ordinal = numbering.assignOrdinal(digest);
-      id.append('/').append(HexFormat.of().formatHex(digest));
+      cell.append('/').append(HexFormat.of().formatHex(digest));
       if (ordinal > 1) {
-        id.append(':').append(ordinal);
+        cell.append(':').append(ordinal);
       }
     } else {
-      table
-          .getRecordKey()
-          .forEach(
-              column ->
-                  id.append('/').append(encodeValue(Objects.requireNonNull(row.get(column)))));
+      List<Integer> key = table.getRecordKey();
+      for (int index = 0; index < key.size(); index++) {
+        appendEncoded(cell.append('/'), Objects.requireNonNull(row.get(key.get(index))));
+      }
     }
-    return id.toString().replace(SEPARATOR, " ")
-        + SEPARATOR
-        + formatLink(table, row).replace(SEPARATOR, "");
+    cell.append(SEPARATOR_CHARACTER);
+    String template = table.linkTemplate();
+    if (template != null) {
+      appendLink(cell, template, table, row);
+    }
+    return cell.toString();
   }
 
-  /** Returns the empty text without a template, or if one of its cells is NULL. */
-  private static String formatLink(Table table, Row row) {
-    StringBuilder link = new StringBuilder();
-    List<String> names = table.columns().stream().map(Column::name).toList();
-    Matcher placeholders =
-        Table.LINK_PLACEHOLDER.matcher(Objects.requireNonNullElse(table.linkTemplate(), ""));
-    while (placeholders.find()) {
-      int column = names.indexOf(placeholders.group(1));
+  /** Appends nothing if a cell that {@code template} names is NULL. */
+  private static void appendLink(StringBuilder output, String template, Table table, Row row) {
+    int initialLength = output.length();
+    int copiedLength = 0;
+    for (int end = template.indexOf('}'); end >= 0; end = template.indexOf('}', end + 1)) {
+      int start = template.lastIndexOf('{', end);
+      if (start < 0 || template.indexOf('}', start) < end) {
+        continue;
+      }
+      int column = findColumn(table, template.substring(start + 1, end));
       Object cell = column < 0 ? null : row.get(column);
       if (cell == null) {
-        return "";
+        output.setLength(initialLength);
+        return;
       }
-      placeholders.appendReplacement(link, encodeValue(cell));
+      appendEncoded(
+          output.append(template.substring(copiedLength, start).replace(SEPARATOR, "")), cell);
+      copiedLength = end + 1;
     }
-    return placeholders.appendTail(link).toString();
+    output.append(template.substring(copiedLength).replace(SEPARATOR, ""));
+  }
+
+  private static int findColumn(Table table, String name) {
+    for (int column = 0; column < table.columns().size(); column++) {
+      if (table.columns().get(column).name().equals(name)) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   /** Percent-encodes all but the unreserved characters of RFC 3986. */
-  private static String encodeValue(Object value) {
-    return URLEncoder.encode(Values.formatValue(value), StandardCharsets.UTF_8)
-        .replace("+", "%20")
-        .replace("*", "%2A")
-        .replace("%7E", "~");
+  private static StringBuilder appendEncoded(StringBuilder output, Object value) {
+    if (value instanceof Long number) {
+      return output.append(number.longValue());
+    }
+    return output.append(
+        URLEncoder.encode(Values.formatValue(value), StandardCharsets.UTF_8)
+            .replace("+", "%20")
+            .replace("*", "%2A")
+            .replace("%7E", "~"));
   }
 
   private static byte[] computeDigest(Table table, Row row) {
     StringBuilder cells = new StringBuilder();
     for (int column = 0; column < table.columns().size(); column++) {
       Object cell = row.get(column);
-      cells.append(cell == null ? "!" : encodeValue(cell)).append('/');
+      (cell == null ? cells.append('!') : appendEncoded(cells, cell)).append('/');
     }
     try {
       byte[] digest =
