@@ -12,7 +12,7 @@ public final class ProjectionShape {
   /** The {@link Part#usedSlots} of a factor that needs no change. */
   public static final long ALL_SLOTS = -1;
 
-  private static final int PART_BYTES = 120;
+  private static final int SPLIT_ID_BITS = Integer.SIZE - 1;
 
   /**
    * One result column.
@@ -42,12 +42,27 @@ public final class ProjectionShape {
    *
    * @param cellIndexes for each cell of {@code shape}, the one that it was made from; ascending
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  @SuppressWarnings("ArrayRecordComponent") // Compared by its elements.
   public record Part(
       int[] factorIndexes, long[] usedSlots, ProjectionShape shape, int[] cellIndexes) {
     /** Returns whether its factor is one of the unfolding, unchanged. */
     public boolean hasPlainFactor() {
       return factorIndexes.length == 1 && usedSlots[0] == ALL_SLOTS;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Part part
+          && shape.equals(part.shape)
+          && Arrays.equals(factorIndexes, part.factorIndexes)
+          && Arrays.equals(usedSlots, part.usedSlots)
+          && Arrays.equals(cellIndexes, part.cellIndexes);
+    }
+
+    @Override
+    public int hashCode() {
+      int hash = 31 * Arrays.hashCode(factorIndexes) + Arrays.hashCode(usedSlots);
+      return 31 * (31 * hash + Arrays.hashCode(cellIndexes)) + shape.hashCode();
     }
   }
 
@@ -57,12 +72,28 @@ public final class ProjectionShape {
    * @param parts none if a strict column is lost
    * @param isComplete false if a limit made a column NULL
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Split(Part[] parts, boolean isComplete) {}
+  @SuppressWarnings("ArrayRecordComponent") // Compared by its elements.
+  public record Split(Part[] parts, boolean isComplete) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Split split
+          && isComplete == split.isComplete
+          && Arrays.equals(parts, split.parts);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(parts);
+    }
+  }
 
   private final ConversionTable table;
   private final List<Cell> cells;
-  private final MemoTable<Split> splits = new MemoTable<>();
+
+  /** By one more than the id of a slot map, the id of its split; see {@link WordTables}. */
+  private volatile long[] splitIds = WordTables.EMPTY;
+
+  private int splitCount;
 
   ProjectionShape(ConversionTable table, List<Cell> cells) {
     this.table = table;
@@ -80,7 +111,8 @@ public final class ProjectionShape {
 
   /** Returns the memoized result of {@link #splitShape}, or null. */
   public @Nullable Split findSplit(int slotMapId) {
-    return splits.get(slotMapId);
+    int id = WordTables.findValue(splitIds, SPLIT_ID_BITS, slotMapId + 1L);
+    return id == WordTables.ABSENT ? null : table.getSplit(id);
   }
 
   /** Returns the features into which an unfolding of the factor takes these columns. */
@@ -89,8 +121,13 @@ public final class ProjectionShape {
     if (known != null) {
       return known;
     }
-    Split split = ShapeSplitter.splitCells(cells, unfolding.getSlotMap(), table);
-    table.addBytes(2 * MemoTable.ENTRY_BYTES + PART_BYTES * split.parts().length);
-    return splits.put(unfolding.getSlotMapId(), split);
+    int id = table.internSplit(ShapeSplitter.splitCells(cells, unfolding.getSlotMap(), table));
+    addSplit(unfolding.getSlotMapId(), id);
+    return table.getSplit(id);
+  }
+
+  private synchronized void addSplit(int slotMapId, int id) {
+    table.addBytes(WordTables.ENTRY_BYTES);
+    splitIds = WordTables.addValue(splitIds, SPLIT_ID_BITS, splitCount++, slotMapId + 1L, id);
   }
 }
