@@ -24,6 +24,7 @@
     <module>parser</module>
     <module>planner</module>
     <module>storage</module>
+    <module>importer</module>
     <module>rpc</module>
     <module>reference</module>
     <module>validation</module>

@@ -130,6 +130,10 @@
     <!-- Used by bin/peerquery. Copies the jars that a peer needs into library.directory. -->
     <profile>
       <id>libraries</id>
+      <properties>
+        <!-- Only an import loads these. Remove one from the list if other code needs it. -->
+        <import.libraries>woodstox-core,stax2-api,jsoup,poi,poi-ooxml,poi-ooxml-lite,xmlbeans,SparseBitSet,log4j-api,log4j-to-slf4j,commons-codec,commons-collections4,commons-compress,commons-io,commons-lang3</import.libraries>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -143,7 +147,20 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
+                  <excludeArtifactIds>${import.libraries}</excludeArtifactIds>
                   <outputDirectory>${library.directory}</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>import-libraries</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <includeArtifactIds>${import.libraries}</includeArtifactIds>
+                  <outputDirectory>${library.directory}/import</outputDirectory>
                 </configuration>
               </execution>
             </executions>

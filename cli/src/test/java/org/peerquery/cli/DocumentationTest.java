@@ -101,7 +101,9 @@ class DocumentationTest {
 
   @Test
   void joiningPageRuns() throws Exception {
-    assertThat(runPage("docs/joining.md")).containsPattern("On the observatory +1801 +gotha");
+    assertThat(runPage("docs/joining.md"))
+        .containsPattern("On the observatory +1801 +gotha")
+        .containsPattern("Gauss → Wilhelm Olbers +edition");
   }
 
   @Test
@@ -206,11 +208,11 @@ class DocumentationTest {
 
   private static String runPage(String page) throws Exception {
     // The fixed ports of a page may be in use on the test machine.
-    int port = TestPorts.allocatePorts(2);
+    int port = TestPorts.allocatePorts(6);
     String text =
-        Files.readString(Path.of(page))
-            .replace("17400", String.valueOf(port))
-            .replace("17401", String.valueOf(port + 1));
+        Pattern.compile("1740([0-5])")
+            .matcher(Files.readString(Path.of(page)))
+            .replaceAll(match -> String.valueOf(port + Integer.parseInt(match.group(1))));
     return runScript(
         installation,
         (page.equals("README.md") ? "" : C1_ONLY_EXPORT)

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Records {
   public static final String SEPARATOR = "\n";
 
   private static final char SEPARATOR_CHARACTER = '\n';
+  private static final Pattern WEB_URL = Pattern.compile("(?i)https?://[^\\s\\p{Cc}\"<>]+");
   private static final int DIGEST_BYTES = 16;
   private static final int RECORD_CAPACITY = 64;
 
@@ -143,7 +145,15 @@ public final class Records {
     return cell.toString();
   }
 
-  /** Appends nothing if a cell that {@code template} names is NULL. */
+  /** Other members' pages show a link, so no scheme such as {@code javascript:} is accepted. */
+  public static boolean isWebUrl(String text) {
+    return WEB_URL.matcher(text).matches();
+  }
+
+  /**
+   * Appends nothing if a cell that {@code template} names is NULL. A template that is only a
+   * placeholder names the column with the whole URL.
+   */
   private static void appendLink(StringBuilder output, String template, Table table, Row row) {
     int initialLength = output.length();
     int copiedLength = 0;
@@ -156,6 +166,10 @@ public final class Records {
       Object cell = column < 0 ? null : row.get(column);
       if (cell == null) {
         output.setLength(initialLength);
+        return;
+      }
+      if (start == 0 && end == template.length() - 1) {
+        output.append(cell instanceof String url && isWebUrl(url) ? url : "");
         return;
       }
       appendEncoded(

@@ -21,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.importer.RefreshProcess;
 import org.peerquery.mirror.MirrorService;
 import org.peerquery.mirror.RepeatedTask;
 import org.peerquery.model.DaemonThreads;
@@ -85,7 +87,13 @@ public final class Publisher implements AutoCloseable {
       "an earlier release wrote the snapshot, which may lack equal rows without a key or values of period columns, so queries that read those list this member as unreached. Run `peerquery peer publish`";
 
   /** An acknowledged publish. */
-  public record Receipt(SavedChange change, Manifest manifest) {}
+  public record Receipt(SavedChange change, Manifest manifest) {
+    Receipt addWarnings(List<String> added) {
+      List<String> warnings = Stream.concat(change.warnings().stream(), added.stream()).toList();
+      return new Receipt(
+          new SavedChange(change.version(), change.dataVersion(), warnings), manifest);
+    }
+  }
 
   private final String name;
   private final ManifestRegistry registry;
@@ -129,6 +137,9 @@ public final class Publisher implements AutoCloseable {
   private boolean hasReadManifests;
   private boolean hasRestoreFailed;
   private boolean hasPublishFailed;
+
+  /** Why the last publish did not read {@code source}, if it went on without it. */
+  private @Nullable String sourceProblem;
 
   /**
    * Whether this process is known not to run on a restored disk: it has published on command, or
@@ -472,7 +483,7 @@ public final class Publisher implements AutoCloseable {
     try {
       receipt = publishWithRetry(requested != null);
       isDiskVerified |= requested != null;
-      problem = null;
+      problem = sourceProblem;
       receipt.change().warnings().forEach(LOGGER::warn);
     } catch (RuntimeException e) {
       PeerQueryException failure = isClosed ? Tasks.createStoppedError() : Tasks.convertFailure(e);
@@ -519,10 +530,12 @@ public final class Publisher implements AutoCloseable {
     }
     long requestId = createRequestId();
     long exportedAtMillis = System.currentTimeMillis();
+    List<String> sourceNotes = List.of();
     Manifest draft;
     Layout layout;
     try {
       if (publishesSnapshots) {
+        sourceNotes = refreshSource(!isRequested && (base == null || !base.hasSnapshot()));
         Snapshot snapshot = exportSnapshot(base);
         layout = snapshot.getLayout();
         draft =
@@ -544,7 +557,30 @@ public final class Publisher implements AutoCloseable {
       isSwitchingMode = false;
       throw e;
     }
-    return commitManifest(base, draft, layout);
+    return commitManifest(base, draft, layout).addWarnings(sourceNotes);
+  }
+
+  /**
+   * Imports the {@code source} of peer.yaml again, and returns the import's notes. If that fails, a
+   * new member can still publish the catalog of its last import.
+   */
+  private List<String> refreshSource(boolean allowsOldCatalog) {
+    sourceProblem = null;
+    if (catalog.getConfig().source() == null) {
+      return List.of();
+    }
+    progress = new PublishStatus.Progress(SnapshotProgress.Phase.EXPORTING, 0, 0);
+    try {
+      return RefreshProcess.refreshCatalog(catalog.getConfig().file());
+    } catch (PeerQueryException e) {
+      if (!allowsOldCatalog
+          || isClosed
+          || !Files.exists(Catalog.resolveFile(catalog.getConfig()))) {
+        throw e;
+      }
+      sourceProblem = "the last import was published, since " + e.getMessage();
+      return List.of(sourceProblem);
+    }
   }
 
   /**

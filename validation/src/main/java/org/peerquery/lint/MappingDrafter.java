@@ -33,6 +33,7 @@ public final class MappingDrafter {
   private final Layout source;
   private final String targetPeer;
   private final Layout target;
+  private final TablePairing pairing;
   private final List<RuleDraft> rules = new ArrayList<>();
   private final Set<Reference> referencedTargetColumns;
   private final Set<Table> filledTables = new HashSet<>();
@@ -42,6 +43,7 @@ public final class MappingDrafter {
     this.source = source;
     this.targetPeer = targetPeer;
     this.target = target;
+    pairing = new TablePairing(source, target);
     referencedTargetColumns =
         target.tables().stream()
             .flatMap(table -> table.columns().stream())
@@ -65,12 +67,7 @@ public final class MappingDrafter {
   }
 
   private String formatDraft() {
-    for (Table table : target.tables()) {
-      Table match = NameMatcher.findTable(source, table);
-      if (match != null) {
-        draftRule(match, table);
-      }
-    }
+    pairing.listPairs().forEach(pair -> draftRule(pair.source(), pair.target()));
     if (rules.isEmpty()) {
       Comparator<Table> byWidth = Comparator.comparingInt(table -> table.columns().size());
       draftRule(
@@ -118,6 +115,9 @@ public final class MappingDrafter {
     RuleDraft rule = addRule(from, table);
     for (Column column : table.columns()) {
       Column match = NameMatcher.findColumn(from, column.name());
+      if (match == null) {
+        match = pairing.findParentReference(from, table, column);
+      }
       if (column.equals(NameMatcher.findPrimaryKey(table))
           || referencedTargetColumns.contains(new Reference(table, column))) {
         rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);

@@ -1,10 +1,15 @@
 package org.peerquery.cli.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
+import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,18 +29,42 @@ final class MappingDraftCommand extends ClientCommand {
       description = "The peer whose tables the rules fill.")
   String target = "";
 
+  @Option(
+      names = "--save",
+      description =
+          "Saves the draft as the new mapping SOURCE_to_TARGET. Needs the target's URL and admin token.")
+  boolean savesDraft;
+
   @Override
   protected int callPeer(PeerClient client) throws IOException {
-    getOut()
-        .print(
-            client.requestText(
-                "GET",
-                "/v1/drafts/"
-                    + PeerClient.encodeSegment(source)
-                    + "/"
-                    + PeerClient.encodeSegment(target),
-                ""));
+    String sql =
+        client.requestText(
+            "GET",
+            "/v1/drafts/"
+                + PeerClient.encodeSegment(source)
+                + "/"
+                + PeerClient.encodeSegment(target),
+            "");
+    if (savesDraft) {
+      saveDraft(client, sql);
+    } else {
+      getOut().print(sql);
+    }
     getOut().flush();
     return Main.EXIT_SUCCESS;
+  }
+
+  private void saveDraft(PeerClient client, String sql) throws IOException {
+    String name = source + "_to_" + target;
+    SavedMappings saved = SavedMappings.fetchMappings(client, target);
+    if (saved.sqlByName().containsKey(name)) {
+      throw new PeerQueryException(
+          ErrorCode.NAME_TAKEN,
+          "the mapping '%s' exists, and --save does not replace it; print the draft, and save it with 'mapping put'"
+              .formatted(name));
+    }
+    JsonNode change = client.putMapping(name, sql, "If-Match", String.valueOf(saved.version()));
+    getOut().println("saved " + name + " as version " + change.path("version").asText());
+    AnswerPrinter.printWarnings(change, getErr());
   }
 }

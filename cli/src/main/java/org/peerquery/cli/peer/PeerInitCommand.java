@@ -70,7 +70,7 @@ final class PeerInitCommand extends ReportingCommand {
             ? PeerConfig.DEFAULT_DATABASE
             : database.startsWith("jdbc:") || database.contains("://")
                 ? database
-                : resolvePath(Path.of(database));
+                : resolvePath(directory, Path.of(database));
     writeDraft(
         getOut(),
         directory,
@@ -78,7 +78,7 @@ final class PeerInitCommand extends ReportingCommand {
             location,
             user,
             passwordVariable,
-            passwordFile == null ? null : resolvePath(passwordFile)),
+            passwordFile == null ? null : resolvePath(directory, passwordFile)),
         scanSeconds);
     return Main.EXIT_SUCCESS;
   }
@@ -109,17 +109,20 @@ final class PeerInitCommand extends ReportingCommand {
           "Review its %d drafted settings, and the %d proposals in comments.%n",
           summary.settingCount(), summary.proposalCount());
     }
-    if (PeerConfig.loadFile(file).publishesSnapshots()) {
-      out.println(
-          "It has `publish: snapshot`, so queries read an hourly copy and not the database. No other member keeps that copy unless you set `mirrors`.");
-    }
+    out.println(
+        PeerConfig.loadFile(file).publishesSnapshots()
+            ? "It has `publish: snapshot`, so queries read an hourly copy and not the database. It proposes `mirrors: 2`, so that your rows are found while you are down."
+            : "It proposes `publish: snapshot` with `mirrors: 2`, so that your rows are found while you are down.");
     summary.notes().forEach(note -> out.println("note: " + TextTable.escapeControls(note)));
   }
 
   /** Paths in peer.yaml are relative to its directory. */
-  private String resolvePath(Path path) {
+  static String resolvePath(Path directory, Path path) {
     Path absolute = path.toAbsolutePath().normalize();
     Path base = directory.toAbsolutePath().normalize();
-    return (absolute.startsWith(base) ? base.relativize(absolute) : absolute).toString();
+    return (absolute.startsWith(base) && !absolute.equals(base)
+            ? base.relativize(absolute)
+            : absolute)
+        .toString();
   }
 }

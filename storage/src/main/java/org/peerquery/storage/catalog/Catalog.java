@@ -636,8 +636,6 @@ public final class Catalog {
 
   /** Returns whether the database is an SQLite file, which this process reads itself. */
   public static boolean isEmbedded(PeerConfig config) {
-    String location = config.database().location();
-    return location.startsWith("jdbc:sqlite:")
-        || !(location.startsWith("jdbc:") || location.contains("://"));
+    return config.database().isEmbedded();
   }
 }

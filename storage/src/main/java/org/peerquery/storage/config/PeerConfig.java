@@ -15,12 +15,14 @@ import org.peerquery.model.Volunteering;
  * The contents of {@code peer.yaml}. Names are as written; {@code Catalog} resolves them against
  * the database.
  *
+ * @param source what replaces the database at each publish, or null
  * @param tables the listed tables, or null for {@code all}
  * @param views the SQL of each view by name
  */
 public record PeerConfig(
     Path file,
     Database database,
+    @Nullable Source source,
     @Nullable List<Name> tables,
     Map<Name, String> views,
     Declarations declarations,
@@ -46,6 +48,7 @@ public record PeerConfig(
     return new PeerConfig(
         file,
         database,
+        null,
         List.of(),
         Map.of(),
         Declarations.NONE,
@@ -74,6 +77,12 @@ public record PeerConfig(
       @Nullable String user,
       @Nullable String passwordVariable,
       @Nullable String passwordFile) {
+    /** Returns whether this is an SQLite file. */
+    public boolean isEmbedded() {
+      return location.startsWith("jdbc:sqlite:")
+          || !(location.startsWith("jdbc:") || location.contains("://"));
+    }
+
     /** Also true for MySQL, which has the same dialect. */
     public boolean isMariaDb() {
       return location.startsWith("jdbc:mariadb:") || location.startsWith("jdbc:mysql:");

@@ -2,6 +2,7 @@ package org.peerquery.storage.config;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -80,6 +82,7 @@ final class PeerConfigParser {
           "database_user",
           "database_password_env",
           "database_password_file",
+          "source",
           "views",
           "local",
           "shared",
@@ -146,6 +149,7 @@ final class PeerConfigParser {
     return new PeerConfig(
         file,
         database,
+        parseSource(settings.get("source"), database),
         publishesAll ? null : readList(tables, this::readName),
         readMap(settings.get("views"), node -> readViewSql(node, database)),
         parseDeclarations(settings),
@@ -182,13 +186,14 @@ final class PeerConfigParser {
   /** Other members' pages show the link, so no scheme such as {@code javascript:} is accepted. */
   private String parseLink(Node node) {
     String template = readText(node);
-    if (!Table.LINK_PLACEHOLDER
-        .matcher(template)
-        .replaceAll("x")
-        .matches("(?i)https?://[^\\s{}]+")) {
+    if (!Table.LINK_PLACEHOLDER.matcher(template).matches()
+        && !Table.LINK_PLACEHOLDER
+            .matcher(template)
+            .replaceAll("x")
+            .matches("(?i)https?://[^\\s{}]+")) {
       throw createError(
           node,
-          "the link `%s` must be an http or https URL without spaces, with column names in braces, as in \"https://example.org/letters/{id}\"."
+          "the link `%s` must be an http or https URL without spaces, with column names in braces, as in \"https://example.org/letters/{id}\", or only the column that holds the URL, as in \"{url}\"."
               .formatted(template));
     }
     return template;
@@ -241,6 +246,86 @@ final class PeerConfigParser {
         readOptionalText(settings.get("database_user")),
         readOptionalText(settings.get("database_password_env")),
         readOptionalText(passwordFile));
+  }
+
+  private @Nullable Source parseSource(@Nullable Node node, PeerConfig.Database database) {
+    if (node == null || isNull(node)) {
+      return null;
+    }
+    if (!database.isEmbedded()) {
+      throw createError(node, "`source` replaces an SQLite file, but `database` names a server.");
+    }
+    boolean isEndpoint =
+        readMap(node, value -> value).keySet().stream()
+            .anyMatch(key -> key.text().equalsIgnoreCase("oai_pmh"));
+    try {
+      return isEndpoint ? parseEndpoint(node) : parseSourceFiles(node);
+    } catch (IllegalArgumentException e) {
+      throw createError(node, "`source` is invalid: " + e.getMessage());
+    }
+  }
+
+  private Source parseEndpoint(Node node) {
+    Map<String, Node> settings = readSettings(node, List.of("oai_pmh", "metadata_prefix", "set"));
+    return new Source.Endpoint(
+        Source.Endpoint.parseUrl(readText(Objects.requireNonNull(settings.get("oai_pmh")))),
+        Objects.requireNonNullElse(
+            readOptionalText(settings.get("metadata_prefix")),
+            Source.Endpoint.DEFAULT_METADATA_PREFIX),
+        readOptionalText(settings.get("set")));
+  }
+
+  private Source parseSourceFiles(Node node) {
+    Map<String, Node> settings =
+        readSettings(
+            node,
+            List.of(
+                "files",
+                "oai_pmh",
+                "encoding",
+                "delimiter",
+                "quoting",
+                "short_rows",
+                "no_header",
+                "header_line",
+                "decimal_separator",
+                "date_format"));
+    Node files = settings.get("files");
+    List<String> patterns =
+        files instanceof ScalarNode ? List.of(readText(files)) : readList(files, this::readText);
+    if (patterns.isEmpty()) {
+      throw createError(node, "`source` needs `files` or `oai_pmh`.");
+    }
+    String encoding = readOptionalText(settings.get("encoding"));
+    if (encoding != null && !Charset.isSupported(encoding)) {
+      throw createError(node, "`encoding` is `" + encoding + "`. Use a name such as windows-1252.");
+    }
+    return new Source.Files(
+        patterns,
+        new ImportOptions(
+            encoding == null ? ImportOptions.DEFAULT.encoding() : Charset.forName(encoding),
+            readCharacter(settings, "delimiter"),
+            settings.containsKey("quoting") ? readFlag(settings, "quoting") : null,
+            readFlag(settings, "short_rows"),
+            !readFlag(settings, "no_header"),
+            settings.containsKey("header_line")
+                ? readInteger(settings, "header_line", 1, Integer.MAX_VALUE, 1)
+                : null,
+            readCharacter(settings, "decimal_separator"),
+            readOptionalText(settings.get("date_format")),
+            Map.of()));
+  }
+
+  private @Nullable Character readCharacter(Map<String, Node> settings, String key) {
+    Node node = settings.get(key);
+    if (node == null) {
+      return null;
+    }
+    String text = readScalar(node).getValue();
+    if (text.length() != 1) {
+      throw createError(node, "`%s` is `%s`. Use one character in quotes.".formatted(key, text));
+    }
+    return text.charAt(0);
   }
 
   private ValueType parseType(Node node) {

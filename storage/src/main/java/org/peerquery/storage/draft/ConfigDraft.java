@@ -150,19 +150,7 @@ public final class ConfigDraft {
     draft.append(
         """
 
-        # With `snapshot`, the peer copies the listed tables into its state directory, every `refresh` and on
-        # `peerquery peer publish`. Queries read that copy, and never this database. With `live`, each query
-        # reads the database.
-        %spublish: snapshot
-        # refresh: 1h
-        #
-        # A mirror is a member that keeps a copy of all that you publish on its disk, and answers for you while
-        # you are down. It erases the rows that you withdraw; you trust it to do so, and to answer truthfully.
-        # List the members that you allow, or give a count to let the network choose. By default there is none.
-        # mirrors: 2
-        # The disk space that you offer for other members' copies:
-        # mirror_capacity: 50GB
-
+        %s
         # The name that answers show for your records:
         # full_name: Stadtarchiv Beispielstadt
 
@@ -170,7 +158,7 @@ public final class ConfigDraft {
         # volunteer: [voter, relay, coordinator]
         # contact: it@archive.example.org
         """
-            .formatted(Catalog.isEmbedded(config) ? "# " : ""));
+            .formatted(formatPublishing(Catalog.isEmbedded(config) ? "# " : "", "# ", "1h")));
     notes.forEach(note -> draft.append("\n# NOTE ").append(escapeControls(note)).append('\n'));
     draft.append(
         """
@@ -191,6 +179,25 @@ public final class ConfigDraft {
         (name, columns) ->
             draft.append("\n# ").append(quoteText(name)).append('\n').append(columns));
     return draft.toString();
+  }
+
+  /** Returns the snapshot settings. The prefix {@code "# "} makes a setting a proposal. */
+  public static String formatPublishing(String modePrefix, String mirrorPrefix, String refresh) {
+    return """
+        # Recommended: snapshots with two mirrors. The peer copies the listed tables into its state directory, every
+        # `refresh` and on `peerquery peer publish`, and queries read that indexed copy. Mirrors answer while you are
+        # down. With `live`, each query reads the database, and each outage of yours makes others' answers partial.
+        %1$spublish: snapshot
+        %2$srefresh: %3$s
+        #
+        # A mirror is a member that keeps a copy of all that you publish on its disk. It erases the rows that you
+        # withdraw; you trust it to do so, and to answer truthfully. Give a count to let the network choose, list the
+        # members that you allow, or write `none`.
+        %2$smirrors: 2
+        # The disk space that you offer for other members' copies in return:
+        %2$smirror_capacity: 10GB
+        """
+        .formatted(modePrefix, mirrorPrefix, refresh);
   }
 
   private static void appendSetting(StringBuilder draft, String key, @Nullable String value) {

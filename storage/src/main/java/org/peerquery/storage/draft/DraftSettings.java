@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** The settings of a draft. A proposal is written as a comment, and takes effect without its #. */
-final class DraftSettings {
+public final class DraftSettings {
   enum Section {
     TYPES("These types keep the stored values that would read as NULL."),
     LOCAL("A local column holds row numbers, which mean nothing outside this database."),
@@ -85,7 +85,7 @@ final class DraftSettings {
   }
 
   /** Returns a YAML scalar on one line, so that a name cannot end a comment. */
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     boolean plain =
         text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_./-]*") && !text.equalsIgnoreCase("null");
     return plain

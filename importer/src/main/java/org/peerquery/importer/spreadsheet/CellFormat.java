@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -74,26 +74,22 @@ record CellFormat(
    * Lists the formats other than text and period. In a comma-separated file, a decimal comma needs
    * its option.
    */
-  static List<CellFormat> listFormats(ImportOptions options, char delimiter) {
+  static List<CellFormat> listFormats(
+      @Nullable String datePattern, @Nullable Character decimalSeparator, char delimiter) {
     List<CellFormat> formats = new ArrayList<>();
     String separators =
-        options.decimalSeparator() != null
-            ? options.decimalSeparator().toString()
-            : delimiter == ',' ? "." : ".,";
+        decimalSeparator != null ? decimalSeparator.toString() : delimiter == ',' ? "." : ".,";
     for (ValueType type : List.of(ValueType.INTEGER, ValueType.DECIMAL)) {
       separators
           .chars()
           .forEach(
               separator ->
                   formats.add(
-                      createNumberFormat(
-                          type, (char) separator, options.decimalSeparator() != null)));
+                      createNumberFormat(type, (char) separator, decimalSeparator != null)));
     }
     for (String pattern :
-        options.datePattern() != null
-            ? List.of(options.datePattern(), ISO_DATE_PATTERN)
-            : DATE_PATTERNS) {
-      formats.add(createDateFormat(pattern, pattern.equals(options.datePattern())));
+        datePattern != null ? List.of(datePattern, ISO_DATE_PATTERN) : DATE_PATTERNS) {
+      formats.add(createDateFormat(pattern, pattern.equals(datePattern)));
     }
     formats.add(
         new CellFormat(

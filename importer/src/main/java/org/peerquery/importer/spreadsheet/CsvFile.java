@@ -1,7 +1,6 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +12,12 @@ import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.config.ImportOptions;
 
 /**
- * A CSV file's header, delimiter and rows. The header is the first row, and the delimiter is the
- * one that splits it. A row that fits another reading of the file is an error that names the option
- * to choose with.
+ * The header, delimiter and rows of a CSV file or a sheet. The header is the first row, and the
+ * delimiter is the one that splits it. A row that fits another reading of the file is an error that
+ * names the option to choose with.
  */
 final class CsvFile {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
@@ -26,9 +26,8 @@ final class CsvFile {
   /** Starts the line with which a file declares its delimiter to a spreadsheet. */
   private static final String DELIMITER_DECLARATION = "sep=";
 
-  private final Path path;
   private final ImportOptions options;
-  private final CsvParser parser;
+  private final RowParser parser;
   private final char delimiter;
 
   /** Whether the header has no delimiter, and neither an option nor the file names one. */
@@ -36,15 +35,17 @@ final class CsvFile {
 
   private final CsvRow header;
 
-  CsvFile(Path path, ImportOptions options) throws IOException, SQLException {
-    this.path = path;
+  CsvFile(RowParser parser, ImportOptions options) throws IOException, SQLException {
     this.options = options;
-    this.parser = new CsvParser(path, options);
-    Optional<Character> declaredDelimiter = findDeclaredDelimiter();
+    this.parser = parser;
+    Optional<Character> declaredDelimiter =
+        parser.isDelimited() ? findDeclaredDelimiter() : Optional.empty();
     long firstLine =
         Objects.requireNonNullElse(options.headerLine(), declaredDelimiter.isPresent() ? 2 : 1);
     Optional<Character> knownDelimiter =
-        Optional.ofNullable(options.delimiter()).or(() -> declaredDelimiter);
+        parser.isDelimited()
+            ? Optional.ofNullable(options.delimiter()).or(() -> declaredDelimiter)
+            : Optional.of(',');
     if (knownDelimiter.isEmpty()) {
       knownDelimiter = findHeaderDelimiter(firstLine);
     }
@@ -65,8 +66,8 @@ final class CsvFile {
     checkQuotes(header);
   }
 
-  Path getPath() {
-    return path;
+  RowParser getParser() {
+    return parser;
   }
 
   char getDelimiter() {
@@ -93,7 +94,7 @@ final class CsvFile {
   }
 
   /** Visits the records, and reports the bytes read so far. */
-  void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
+  void readRows(RowParser.RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     NavigableMap<Integer, Long> linesByFieldCount = new TreeMap<>();
     PaddingCheck padding = new PaddingCheck(header);
@@ -104,9 +105,14 @@ final class CsvFile {
           if (options.hasHeader() && row.line() == header.line()) {
             return true;
           }
+          if (!parser.isDelimited()) {
+            checkColumnNames(row);
+            return visitor.visitRow(row);
+          }
           checkQuotes(row);
           checkDelimiter(row);
-          checkColumns(row);
+          checkLongRow(row);
+          checkColumnNames(row);
           checkShortRow(row);
           checkFieldCount(row, linesByFieldCount);
           padding.addRow(row);
@@ -269,8 +275,7 @@ final class CsvFile {
     }
   }
 
-  /** The first column needs no name, because pandas and R give their row labels none. */
-  private void checkColumns(CsvRow row) {
+  private void checkLongRow(CsvRow row) {
     if (row.cells().size() > header.fieldCount()) {
       throw createError(
           row.line(),
@@ -281,6 +286,10 @@ final class CsvFile {
                   header.fieldCount(),
                   formatDelimiter(delimiter)));
     }
+  }
+
+  /** The first column needs no name, because pandas and R give their row labels none. */
+  private void checkColumnNames(CsvRow row) {
     for (int column = 1; column < row.cells().size(); column++) {
       if (header.getCell(column).isEmpty()
           && !row.getCell(column).isEmpty()

@@ -1,7 +1,6 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,21 +10,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
+import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
-import org.sqlite.SQLiteConfig;
+import org.peerquery.storage.config.ImportOptions;
 
 /**
- * Builds a new SQLite catalog with one table for each CSV file. It reads each file twice: for its
+ * Writes one table for each CSV file and each sheet of a workbook. It reads each twice: for its
  * types, then for its rows.
  */
-public final class CsvImporter {
+public final class SpreadsheetImporter {
   /** The passes over a file's bytes that progress counts: types, rows and indexes. */
   private static final int PASS_COUNT = 3;
 
@@ -35,104 +36,114 @@ public final class CsvImporter {
   /** {@code unverifiedHeader} has the cells of a header that could be a record, or is empty. */
   public record ImportedTable(
       String name,
-      Path file,
+      String origin,
       long headerLine,
       List<String> unverifiedHeader,
       long rowCount,
       List<ImportedColumn> columns) {}
 
   private final ImportOptions options;
+  private final KeptLayout keptLayout;
+  private final ImportNotes notes;
   private final DoubleConsumer progress;
   private final Map<String, ValueType> unusedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, RowParser> inputsByName = new LinkedHashMap<>();
   private double totalBytes = 1;
   private long finishedBytes;
 
   /** {@code progress} receives the finished share of the work. */
-  public CsvImporter(ImportOptions options, DoubleConsumer progress) {
+  public SpreadsheetImporter(
+      ImportOptions options, KeptLayout keptLayout, ImportNotes notes, DoubleConsumer progress) {
+    this.keptLayout = keptLayout;
+    this.notes = notes;
     this.options = options;
     this.progress = progress;
     unusedTypes.putAll(options.types());
   }
 
-  /** Creates {@code database} only if every file was imported, and never replaces one. */
-  public List<ImportedTable> importFiles(List<Path> files, Path database) throws IOException {
-    if (Files.exists(database)) {
-      throw new PeerQueryException(
-          ErrorCode.NAME_TAKEN,
-          database
-              + " already exists. Import into another directory, then move the new file over it.");
-    }
-    Map<String, Path> filesByTable = new LinkedHashMap<>();
-    for (Path file : files) {
-      totalBytes += (double) PASS_COUNT * Files.size(file);
-      String name =
-          toIdentifier(String.valueOf(file.getFileName()).replaceFirst("\\.\\w+$", ""), "sheet");
-      Path other = filesByTable.put(name, file);
-      if (other != null) {
-        throw new PeerQueryException(
-            ErrorCode.INVALID_REQUEST,
-            "%s and %s would both become the table %s. Rename one.".formatted(other, file, name));
-      }
-    }
-    Path partial =
-        Files.createDirectories(database.toAbsolutePath().getParent())
-            .resolve("import-" + ProcessHandle.current().pid() + ".partial");
-    partial.toFile().deleteOnExit();
+  public List<ImportedTable> importFiles(
+      List<Path> files, Connection connection, Path temporaryDirectory)
+      throws IOException, SQLException {
+    List<Workbook> workbooks = new ArrayList<>();
     try {
-      List<ImportedTable> tables = writeDatabase(filesByTable, partial);
-      Files.move(partial, database);
-      progress.accept(1);
-      return tables;
-    } catch (SQLException e) {
-      throw new PeerQueryException(
-          ErrorCode.DATABASE_ERROR, "Cannot write " + database + ": " + e.getMessage(), e);
-    } finally {
-      Files.deleteIfExists(partial);
-    }
-  }
-
-  private List<ImportedTable> writeDatabase(Map<String, Path> filesByTable, Path partial)
-      throws IOException, SQLException {
-    SQLiteConfig config = new SQLiteConfig();
-    config.setJournalMode(SQLiteConfig.JournalMode.OFF);
-    config.setGetGeneratedKeys(false);
-    try (Connection connection =
-        config.createConnection("jdbc:sqlite:file:" + partial.toUri().getRawPath())) {
-      connection.setAutoCommit(false);
+      for (Path file : files) {
+        String fileName = String.valueOf(file.getFileName()).replaceFirst("\\.\\w+$", "");
+        if (!FormatCheck.isWorkbook(file)) {
+          addInput(fileName, new CsvParser(file, options));
+          continue;
+        }
+        workbooks.add(new Workbook(file, notes));
+        List<SheetParser> sheets = workbooks.getLast().listSheets(temporaryDirectory);
+        for (SheetParser sheet : sheets) {
+          addInput(sheets.size() == 1 ? fileName : sheet.getName(), sheet);
+        }
+      }
       List<ImportedTable> tables = new ArrayList<>();
-      for (Map.Entry<String, Path> entry : filesByTable.entrySet()) {
-        tables.add(importTable(connection, entry.getKey(), new CsvFile(entry.getValue(), options)));
+      for (Map.Entry<String, RowParser> input : inputsByName.entrySet()) {
+        tables.add(importTable(connection, input.getKey(), input.getValue()));
       }
-      if (!unusedTypes.isEmpty()) {
-        List<String> names =
-            tables.stream()
-                .flatMap(
-                    table ->
-                        table.columns().stream().map(column -> table.name() + "." + column.name()))
-                .toList();
-        throw new PeerQueryException(
-            ErrorCode.INVALID_REQUEST,
-            "--type names no column: "
-                + String.join(", ", unusedTypes.keySet())
-                + ". The columns are: "
-                + String.join(", ", names)
-                + ".");
-      }
-      connection.commit();
+      keptLayout.checkAllClaimed();
+      checkTypesUsed(tables);
       return tables;
+    } finally {
+      for (Workbook workbook : workbooks) {
+        workbook.close();
+      }
     }
   }
 
-  private ImportedTable importTable(Connection connection, String table, CsvFile file)
+  private void addInput(String title, RowParser parser) throws IOException {
+    totalBytes += (double) PASS_COUNT * parser.getByteCount();
+    String name = toIdentifier(title, "sheet");
+    RowParser other = inputsByName.put(name, parser);
+    if (other != null) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "%s and %s would both become the table %s. Rename one."
+              .formatted(other.getOrigin(), parser.getOrigin(), name));
+    }
+  }
+
+  private void checkTypesUsed(List<ImportedTable> tables) {
+    if (!unusedTypes.isEmpty()) {
+      List<String> names =
+          tables.stream()
+              .flatMap(
+                  table ->
+                      table.columns().stream().map(column -> table.name() + "." + column.name()))
+              .toList();
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "--type names no column: "
+              + String.join(", ", unusedTypes.keySet())
+              + ". The columns are: "
+              + String.join(", ", names)
+              + ".");
+    }
+  }
+
+  private ImportedTable importTable(Connection connection, String inputName, RowParser parser)
       throws IOException, SQLException {
+    CsvFile file = new CsvFile(parser, options);
     List<String> allNames = nameColumns(file);
-    List<ColumnProfile> profiles = profileColumns(table, allNames, file);
+    String table = keptLayout.findTableName(inputName, inputsByName.keySet(), allNames);
+    SequencedMap<String, ValueType> keptTypes = keptLayout.claimTable(table);
+    for (String name : keptTypes.keySet()) {
+      if (!allNames.contains(name)) {
+        throw file.createError(
+            file.getHeader().line(),
+            "the header lacks the column %s.%s. Restore it, even if it is empty. %s"
+                .formatted(table, name, KeptLayout.REMEDY));
+      }
+    }
+    List<ColumnProfile> profiles = profileColumns(table, allNames, keptTypes, file);
     List<String> names = allNames.subList(0, profiles.size());
     List<CellFormat> formats = chooseFormats(profiles, file);
+    profiles.forEach(profile -> profile.describeInvalidCells().ifPresent(notes::addMessage));
+    boolean needsHeaderCheck = file.isHeaderAssumed() && keptTypes.isEmpty();
     boolean isHeaderUnverified =
-        file.isHeaderAssumed()
-            && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
-    if (file.isHeaderAssumed()) {
+        needsHeaderCheck && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
+    if (needsHeaderCheck) {
       HeaderCheck.checkHeader(file, profiles, formats);
     }
     List<ImportedColumn> columns =
@@ -146,10 +157,10 @@ public final class CsvImporter {
                             ? profiles.get(column).explainText()
                             : ""))
             .toList();
-    TableLoader loader = new TableLoader(connection, file, table, names, formats);
-    loader.createTable();
+    TableLoader loader = new TableLoader(connection, table, names, formats);
+    loader.createTable(keptTypes.keySet());
     readRows(file, loader::insertRows);
-    long fileBytes = Files.size(file.getPath());
+    long fileBytes = parser.getByteCount();
     for (int column = 0; column < names.size(); column++) {
       if (profiles.get(column).needsIndex()) {
         loader.createIndex(column);
@@ -159,7 +170,7 @@ public final class CsvImporter {
     finishedBytes += fileBytes;
     return new ImportedTable(
         table,
-        file.getPath(),
+        parser.getOrigin(),
         file.getHeader().line(),
         isHeaderUnverified ? file.getHeader().cells() : List.of(),
         loader.getRowCount(),
@@ -167,13 +178,24 @@ public final class CsvImporter {
   }
 
   /** Omits the last columns that have neither a name nor a value. */
-  private List<ColumnProfile> profileColumns(String table, List<String> names, CsvFile file)
+  private List<ColumnProfile> profileColumns(
+      String table, List<String> names, Map<String, ValueType> keptTypes, CsvFile file)
       throws IOException, SQLException {
-    List<CellFormat> allFormats = CellFormat.listFormats(options, file.getDelimiter());
+    List<CellFormat> allFormats =
+        CellFormat.listFormats(
+            options.datePattern(),
+            file.getParser().isDelimited() ? options.decimalSeparator() : null,
+            file.getDelimiter());
     List<ColumnProfile> profiles = new ArrayList<>();
     for (String name : names) {
       String qualifiedName = table + "." + name;
-      profiles.add(new ColumnProfile(qualifiedName, unusedTypes.remove(qualifiedName), allFormats));
+      ValueType keptType = keptTypes.get(name);
+      profiles.add(
+          new ColumnProfile(
+              qualifiedName,
+              keptType != null ? keptType : unusedTypes.remove(qualifiedName),
+              keptType != null,
+              allFormats));
     }
     readRows(
         file,
@@ -184,7 +206,9 @@ public final class CsvImporter {
             }
           }
         });
-    while (profiles.size() > file.getHeader().cells().size() && profiles.getLast().isEmpty()) {
+    while (profiles.size() > file.getHeader().cells().size()
+        && profiles.getLast().isEmpty()
+        && !keptTypes.containsKey(names.get(profiles.size() - 1))) {
       profiles.removeLast();
     }
     return profiles;
@@ -219,7 +243,7 @@ public final class CsvImporter {
           this::reportProgress);
       pipeline.flushRows();
     }
-    finishedBytes += Files.size(file.getPath());
+    finishedBytes += file.getParser().getByteCount();
   }
 
   private void reportProgress(long passBytes) {

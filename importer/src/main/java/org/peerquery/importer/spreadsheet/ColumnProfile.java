@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,8 +58,22 @@ final class ColumnProfile {
   private @Nullable Cell firstInScientificNotation;
   private @Nullable Cell lastCell;
 
-  /** {@code name} is {@code table.column}. */
-  ColumnProfile(String name, @Nullable ValueType declaredType, List<CellFormat> allFormats) {
+  /** The formats of a type that a refresh keeps. Empty for another column. */
+  private final List<CellFormat> keptFormats;
+
+  private @Nullable Cell firstInvalid;
+  private long invalidCount;
+  private long cellCount;
+
+  /**
+   * {@code name} is {@code table.column}. With {@code isTypeKept}, {@code declaredType} is that of
+   * the last import, and a few cells may be invalid.
+   */
+  ColumnProfile(
+      String name,
+      @Nullable ValueType declaredType,
+      boolean isTypeKept,
+      List<CellFormat> allFormats) {
     this.name = name;
     this.declaredType = declaredType;
     this.allFormats = allFormats;
@@ -77,6 +91,7 @@ final class ColumnProfile {
                                 ? format.allowZeroFraction()
                                 : format)
                     .toList());
+    this.keptFormats = isTypeKept ? List.copyOf(formats) : List.of();
   }
 
   void addCell(long line, String text) {
@@ -84,6 +99,13 @@ final class ColumnProfile {
       return;
     }
     Cell cell = new Cell(line, text);
+    cellCount++;
+    if (!keptFormats.isEmpty() && !hasFormat(formats, text) && !hasFormat(keptFormats, text)) {
+      if (invalidCount++ == 0) {
+        firstInvalid = cell;
+      }
+      return;
+    }
     lastCell = cell;
     if (sample.size() < SAMPLE_SIZE) {
       sample.add(cell);
@@ -121,6 +143,20 @@ final class ColumnProfile {
     if (formats.isEmpty()) {
       firstRejected = cell;
     }
+  }
+
+  private static boolean hasFormat(List<CellFormat> candidates, String text) {
+    return candidates.stream().anyMatch(format -> format.parser().apply(text) != null);
+  }
+
+  /** Returns what a refresh could not read in this column, if anything. */
+  Optional<String> describeInvalidCells() {
+    return firstInvalid == null || declaredType == null
+        ? Optional.empty()
+        : Optional.of(
+            "cells of %s that are no valid %s, and read as NULL: %d, such as %s"
+                .formatted(
+                    name, declaredType.getWireName(), invalidCount, firstInvalid.formatExcerpt()));
   }
 
   private void recordPeriod(Cell cell) {
@@ -167,6 +203,18 @@ final class ColumnProfile {
 
   /** Throws if the cells contradict the declared type, or can be read in two ways. */
   CellFormat chooseFormat(CsvFile file) {
+    if (invalidCount > 1 && 2 * invalidCount > cellCount) {
+      throw file.getParser()
+          .createError(
+              "%s. That is most of the column. Correct them. %s"
+                  .formatted(describeInvalidCells().orElseThrow(), KeptLayout.REMEDY));
+    }
+    if (!keptFormats.isEmpty() && firstRejected != null) {
+      throw file.createError(
+          firstRejected.line(),
+          "`%s` in %s has another format than the cells above it. Use one format in the column."
+              .formatted(firstRejected.text(), name));
+    }
     if (declaredType != null && firstRejected != null) {
       throw file.createError(
           firstRejected.line(),
@@ -262,7 +310,7 @@ final class ColumnProfile {
   }
 
   boolean isEmpty() {
-    return sample.isEmpty();
+    return cellCount == 0;
   }
 
   List<String> listSampleCells() {

@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -24,12 +24,11 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Values;
+import org.peerquery.storage.config.ImportOptions;
 
 /** Turns the bytes of a file into rows, and names the file and the line in errors. */
-final class CsvParser {
+final class CsvParser implements RowParser {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
@@ -37,11 +36,6 @@ final class CsvParser {
   private static final char UNUSED_QUOTE = '\uFFFF';
 
   private static final Pattern LINE_IN_PARSER_ERROR = Pattern.compile("line (\\d+)");
-
-  /** Returns whether to continue reading. */
-  interface RowVisitor {
-    boolean visitRow(CsvRow row) throws SQLException;
-  }
 
   /** Records the quoted cells of the current row, since a parsed record no longer shows them. */
   private static final class QuoteObserver implements FieldModifier {
@@ -72,13 +66,6 @@ final class CsvParser {
   CsvParser(Path path, ImportOptions options) throws IOException {
     this.path = path;
     this.options = options;
-    if (Files.isDirectory(path)) {
-      throw createError("this is a directory. Name the CSV files in it.");
-    }
-    if (!Files.isRegularFile(path)) {
-      throw createError(
-          "this is a pipe or a device, which cannot be read twice. Save it as a file.");
-    }
     Optional<String> otherFormat = FormatCheck.findOtherFormat(path, options.encoding());
     if (otherFormat.isPresent()) {
       throw createError("this is not CSV, but " + otherFormat.get());
@@ -93,8 +80,23 @@ final class CsvParser {
     }
   }
 
-  /** Visits the rows from line {@code firstLine} on, and reports the bytes read so far. */
-  void parseRows(char delimiter, long firstLine, RowVisitor visitor, LongConsumer progress)
+  @Override
+  public String getOrigin() {
+    return path.toString();
+  }
+
+  @Override
+  public long getByteCount() throws IOException {
+    return Files.size(path);
+  }
+
+  @Override
+  public boolean isDelimited() {
+    return true;
+  }
+
+  @Override
+  public void parseRows(char delimiter, long firstLine, RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     CsvReader.CsvReaderBuilder format =
         CsvReader.builder()
@@ -138,15 +140,6 @@ final class CsvParser {
     } catch (CsvParseException e) {
       throw createSyntaxError(e, skippedLineCount);
     }
-  }
-
-  PeerQueryException createError(long line, String message) {
-    return new PeerQueryException(
-        ErrorCode.INVALID_REQUEST, path + ", line " + line + ": " + message);
-  }
-
-  PeerQueryException createError(String message) {
-    return new PeerQueryException(ErrorCode.INVALID_REQUEST, path + ": " + message);
   }
 
   /** Text in another encoding has fewer valid UTF-8 sequences than invalid ones. */
@@ -217,8 +210,7 @@ final class CsvParser {
     if (cell.indexOf('\0') >= 0) {
       throw createEncodingError();
     }
-    String text = cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
-    return Values.normalizeText(text.strip());
+    return CsvRow.cleanCell(cell);
   }
 
   private PeerQueryException createSyntaxError(CsvParseException exception, long skippedLineCount) {

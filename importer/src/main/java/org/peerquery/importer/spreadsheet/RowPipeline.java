@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.sql.SQLException;
 import java.util.ArrayList;

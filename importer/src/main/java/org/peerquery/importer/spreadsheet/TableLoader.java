@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -6,10 +6,12 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 
@@ -24,21 +26,17 @@ final class TableLoader {
   /** A statement with many rows opens SQLite's cursor once for all of them. */
   private static final int PARAMETERS_PER_INSERT = 256;
 
+  private static final Pattern NUMERAL = Pattern.compile("[+-]?[\\d.]+([eE][+-]?\\d+)?");
+
   private final Connection connection;
-  private final CsvFile file;
   private final String table;
   private final List<String> columnNames;
   private final List<CellFormat> formats;
   private long rowCount;
 
   TableLoader(
-      Connection connection,
-      CsvFile file,
-      String table,
-      List<String> columnNames,
-      List<CellFormat> formats) {
+      Connection connection, String table, List<String> columnNames, List<CellFormat> formats) {
     this.connection = connection;
-    this.file = file;
     this.table = table;
     this.columnNames = columnNames;
     this.formats = formats;
@@ -48,12 +46,16 @@ final class TableLoader {
     return rowCount;
   }
 
-  void createTable() throws SQLException {
+  /**
+   * The {@code keptNames} come first, since a record's digest depends on the order of its cells.
+   */
+  void createTable(Collection<String> keptNames) throws SQLException {
     String definitions =
-        IntStream.range(0, columnNames.size())
-            .mapToObj(
-                column ->
-                    "\"" + columnNames.get(column) + "\" " + formatType(formats.get(column).type()))
+        Stream.concat(keptNames.stream(), columnNames.stream())
+            .distinct()
+            .map(
+                name ->
+                    "\"" + name + "\" " + formatType(formats.get(columnNames.indexOf(name)).type()))
             .collect(Collectors.joining(", "));
     executeSql("CREATE TABLE \"%s\" (%s)".formatted(table, definitions));
   }
@@ -88,7 +90,9 @@ final class TableLoader {
     String tuple = "(" + String.join(",", Collections.nCopies(formats.size(), "?")) + ")";
     String tuples = String.join(",", Collections.nCopies(rowsPerInsert, tuple));
     try (PreparedStatement insert =
-        connection.prepareStatement("INSERT INTO \"" + table + "\" VALUES " + tuples)) {
+        connection.prepareStatement(
+            "INSERT INTO \"%s\" (\"%s\") VALUES %s"
+                .formatted(table, String.join("\", \"", columnNames), tuples))) {
       int parameterCount = 0;
       for (CsvRow row : rows) {
         for (int column = 0; column < formats.size(); column++) {
@@ -108,9 +112,8 @@ final class TableLoader {
       return null;
     }
     return switch (formats.get(column).parser().apply(cell)) {
-      case null ->
-          throw file.createError(
-              row.line(), "the file changed during the import. Import it again.");
+      // The peer reads an invalid cell as NULL, and counts it. SQLite would convert 007 to 7.
+      case null -> NUMERAL.matcher(cell).matches() ? null : cell;
       case BigDecimal decimal -> decimal.doubleValue();
       case LocalDate date -> date.toString();
       case Object value -> value;

@@ -1,6 +1,7 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.util.List;
+import org.peerquery.model.Values;
 
 /**
  * A row that is not blank.
@@ -14,6 +15,12 @@ record CsvRow(
     long line, List<String> cells, int fieldCount, List<String> quotedCells, int paddedCellCount) {
   boolean hasQuotedCell() {
     return !quotedCells.isEmpty();
+  }
+
+  /** Removes surrounding blanks, and gives line breaks and accents one spelling. */
+  static String cleanCell(String cell) {
+    String text = cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
+    return Values.normalizeText(text.strip());
   }
 
   String getCell(int column) {

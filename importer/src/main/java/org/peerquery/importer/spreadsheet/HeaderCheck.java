@@ -1,4 +1,4 @@
-package org.peerquery.spreadsheet;
+package org.peerquery.importer.spreadsheet;
 
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,0 +1,108 @@
+package org.peerquery.importer;
+
+import static org.peerquery.storage.draft.DraftSettings.quoteText;
+
+import java.util.Collection;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.peerquery.importer.metadata.RecordTable;
+import org.peerquery.storage.config.Source;
+import org.peerquery.storage.draft.ConfigDraft;
+
+/** Writes the {@code peer.yaml} that publishes the fixed layouts of XML formats. */
+public final class ReadyConfig {
+  /** More paths could exceed the size limit of {@code peer.yaml}. */
+  private static final int MAX_LISTED_FILES = 1000;
+
+  private ReadyConfig() {}
+
+  /** The paths of {@code source} must be valid from the file's directory. */
+  public static String formatYaml(ImportReport report, Source source) {
+    Collection<RecordTable> tables = report.recordTables();
+    return """
+        # Every member can read all rows and columns of the tables listed here, and nothing else.
+        # Elements with audience="internal" were not imported.
+        %stables: [%s]
+
+        # The name that answers show for your records:
+        # full_name: Stadtarchiv Beispielstadt
+
+        %s
+        %s
+        # A heading belongs to the record of the row that it describes.
+        records:
+        %s
+        links:
+        %s
+        # The forms of the web console.
+        searches:
+        %s"""
+        .formatted(
+            report.spreadsheetTables().stream()
+                .map(table -> "# Not listed, and so not published: " + table.name() + "\n")
+                .collect(Collectors.joining()),
+            tables.stream()
+                .flatMap(table -> table.listTables().stream())
+                .collect(Collectors.joining(", ")),
+            formatSource(source, ""),
+            ConfigDraft.formatPublishing("", "", source instanceof Source.Endpoint ? "1d" : "1h"),
+            formatEach(
+                tables,
+                table ->
+                    formatEach(
+                        table.listHeadingTables(),
+                        name -> "  %s: %s\n".formatted(name, table.getReferenceName()))),
+            formatEach(tables, table -> "  %s: \"{url}\"\n".formatted(table.getName())),
+            formatEach(tables, ReadyConfig::formatSearches));
+  }
+
+  private static String formatSearches(RecordTable table) {
+    return """
+          - title: %2$ss by words
+            sql: >-
+              SELECT r.date, r.title, r.identifier, r.kind AS level, r.collection, r.description FROM %1$s r
+              WHERE SEARCH((r.title, r.identifier, r.description), ?) ORDER BY RELEVANCE LIMIT 1000
+            parameters: [Words]
+            counts: {table: r, year: YEAR(r.date)}
+          - title: %2$ss by person or body
+            sql: >-
+              SELECT r.date, r.title, a.role, a.name, r.identifier, r.collection
+              FROM %1$s r JOIN %1$s_agent a ON a.%1$s_id = r.id
+              WHERE SEARCH(a.name, ?) ORDER BY r.date LIMIT 1000
+            parameters: [Name]
+            counts: {table: r, year: YEAR(r.date)}
+        """
+        .formatted(table.getName(), table.name().charAt(0) + table.getName().substring(1));
+  }
+
+  /** Returns the setting {@code source}, with {@code prefix} before each of its lines. */
+  public static String formatSource(Source source, String prefix) {
+    StringBuilder yaml = new StringBuilder("source:\n");
+    switch (source) {
+      case Source.Files files when files.patterns().size() > MAX_LISTED_FILES -> {
+        return "# To read the files again at each refresh, name their directory, as in `source: {files: /srv/ead}`.\n";
+      }
+      case Source.Files files -> {
+        yaml.append("  files:\n");
+        files.patterns().forEach(path -> yaml.append("    - " + quoteText(path) + "\n"));
+        files
+            .options()
+            .listSettings()
+            .forEach((key, value) -> yaml.append("  " + key + ": " + quoteText(value) + "\n"));
+      }
+      case Source.Endpoint endpoint -> {
+        yaml.append("  oai_pmh: " + quoteText(endpoint.url().toString()) + "\n");
+        yaml.append("  metadata_prefix: " + quoteText(endpoint.metadataPrefix()) + "\n");
+        if (endpoint.set() != null) {
+          yaml.append("  set: " + quoteText(endpoint.set()) + "\n");
+        }
+      }
+    }
+    return "# Each publish of a snapshot first reads this again, and replaces the catalog.\n"
+        + formatEach(yaml.toString().lines().toList(), line -> prefix + line + "\n");
+  }
+
+  private static <T> String formatEach(Collection<T> items, Function<T, String> formatter) {
+    return items.stream().map(formatter).collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,144 @@
+package org.peerquery.importer.metadata;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.peerquery.importer.metadata.CatalogRecord.Heading;
+import org.peerquery.importer.metadata.RecordTable.Field;
+import org.peerquery.importer.metadata.RecordTable.HeadingKind;
+import org.peerquery.importer.xml.ImportNotes;
+
+/** Writes records into one {@link RecordTable}. Closing the connection frees its statements. */
+final class RecordWriter {
+  private final Connection connection;
+  private final RecordTable table;
+  private final ImportNotes notes;
+  private final PreparedStatement recordInsert;
+  private final PreparedStatement repetitionUpdate;
+  private final Map<HeadingKind, PreparedStatement> headingInserts =
+      new EnumMap<>(HeadingKind.class);
+  private final List<PreparedStatement> deletes = new ArrayList<>();
+
+  /** Creates the tables that are missing. */
+  RecordWriter(Connection connection, RecordTable table, ImportNotes notes) throws SQLException {
+    this.connection = connection;
+    this.table = table;
+    this.notes = notes;
+    executeAll(table.listCreateStatements());
+    executeAll(
+        List.of(
+            "CREATE TEMP TABLE repeated_%s (id TEXT PRIMARY KEY, count) WITHOUT ROWID"
+                .formatted(table.getName())));
+    repetitionUpdate =
+        connection.prepareStatement(
+            "INSERT INTO repeated_%s VALUES (?, 2) ON CONFLICT DO UPDATE SET count = count + 1 RETURNING count"
+                .formatted(table.getName()));
+    recordInsert =
+        connection.prepareStatement(
+            "INSERT OR IGNORE INTO %s VALUES (?%s)"
+                .formatted(
+                    table.getName(),
+                    ", ?".repeat(RecordTable.LEADING_COLUMN_COUNT + Field.values().length - 1)));
+    deletes.add(connection.prepareStatement("DELETE FROM " + table.getName() + " WHERE id = ?"));
+    for (HeadingKind kind : HeadingKind.values()) {
+      String name = table.getHeadingTable(kind);
+      headingInserts.put(
+          kind, connection.prepareStatement("INSERT INTO " + name + " VALUES (?, ?, ?, ?)"));
+      deletes.add(
+          connection.prepareStatement(
+              "DELETE FROM %s WHERE %s = ?".formatted(name, table.getReferenceName())));
+    }
+  }
+
+  /** Returns the stored id, which is {@code id} with a suffix such as {@code ~2} if it is taken. */
+  String addRecord(String id, CatalogRecord record) throws SQLException {
+    String storedId = id;
+    while (!insertRecord(storedId, record)) {
+      repetitionUpdate.setString(1, id);
+      try (ResultSet result = repetitionUpdate.executeQuery()) {
+        result.next();
+        storedId = id + "~" + result.getLong(1);
+      }
+    }
+    if (!storedId.equals(id)) {
+      notes.addNote(
+          "records that repeat another's id or description, and are numbered in file order",
+          "`" + storedId + "`");
+    }
+    return storedId;
+  }
+
+  void replaceRecord(String id, CatalogRecord record) throws SQLException {
+    if (!insertRecord(id, record)) {
+      deleteRecord(id);
+      insertRecord(id, record);
+    }
+  }
+
+  void deleteRecord(String id) throws SQLException {
+    for (PreparedStatement delete : deletes) {
+      delete.setString(1, id);
+      delete.executeUpdate();
+    }
+  }
+
+  void createIndexes() throws SQLException {
+    executeAll(table.listIndexStatements());
+  }
+
+  long countRows(String tableName) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT COUNT(*) FROM " + tableName)) {
+      result.next();
+      return result.getLong(1);
+    }
+  }
+
+  /** Returns false, and writes nothing, if {@code id} is taken. */
+  private boolean insertRecord(String id, CatalogRecord record) throws SQLException {
+    recordInsert.setString(1, id);
+    recordInsert.setString(2, record.parentId);
+    recordInsert.setObject(3, record.position);
+    recordInsert.setString(4, record.date == null ? null : record.date.formatPeriod());
+    int parameterIndex = RecordTable.LEADING_COLUMN_COUNT;
+    for (Field field : Field.values()) {
+      bindText(recordInsert, ++parameterIndex, record.getField(field));
+    }
+    if (recordInsert.executeUpdate() == 0) {
+      return false;
+    }
+    String dateText = record.getField(Field.DATE_TEXT);
+    if (record.date == null && dateText.chars().anyMatch(Character::isDigit)) {
+      notes.addNote("dates that are no period, and are only in date_text", "`" + dateText + "`");
+    }
+    for (Heading heading : record.headings) {
+      PreparedStatement insert = Objects.requireNonNull(headingInserts.get(heading.kind()));
+      insert.setString(1, id);
+      bindText(insert, 2, heading.role());
+      bindText(insert, 3, heading.name());
+      bindText(insert, 4, heading.authority());
+      insert.executeUpdate();
+    }
+    return true;
+  }
+
+  private static void bindText(PreparedStatement statement, int parameterIndex, String text)
+      throws SQLException {
+    statement.setString(parameterIndex, text.isEmpty() ? null : text);
+  }
+
+  private void executeAll(List<String> statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+}

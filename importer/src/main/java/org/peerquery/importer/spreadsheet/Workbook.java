@@ -1,0 +1,115 @@
+package org.peerquery.importer.spreadsheet;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.poi.ooxml.POIXMLException;
+import org.apache.poi.openxml4j.exceptions.OpenXML4JException;
+import org.apache.poi.openxml4j.exceptions.OpenXML4JRuntimeException;
+import org.apache.poi.openxml4j.opc.OPCPackage;
+import org.apache.poi.openxml4j.opc.PackageAccess;
+import org.apache.poi.openxml4j.util.ZipSecureFile;
+import org.apache.poi.xssf.eventusermodel.XSSFReader;
+import org.peerquery.importer.xml.ImportNotes;
+import org.peerquery.importer.xml.XmlElement;
+import org.peerquery.importer.xml.XmlReader;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+
+/** An open {@code .xlsx} file. */
+final class Workbook implements AutoCloseable {
+  /** POI's default of 1% refuses sheets with many equal or empty cells. */
+  private static final double MIN_COMPRESSION_RATIO = 0.001;
+
+  private final Path file;
+  private final ImportNotes notes;
+  private final OPCPackage archive;
+  private final Arena arena = Arena.ofShared();
+
+  Workbook(Path file, ImportNotes notes) {
+    this.file = file;
+    this.notes = notes;
+    ZipSecureFile.setMinInflateRatio(MIN_COMPRESSION_RATIO);
+    try {
+      archive = OPCPackage.open(file.toFile(), PackageAccess.READ);
+    } catch (OpenXML4JException | OpenXML4JRuntimeException | IllegalArgumentException e) {
+      throw convertError(e);
+    }
+  }
+
+  /** Lists the visible sheets that have a value. */
+  List<SheetParser> listSheets(Path temporaryDirectory) throws IOException, SQLException {
+    List<SheetParser> sheets = new ArrayList<>();
+    try {
+      XSSFReader reader = new XSSFReader(archive);
+      XmlElement settings;
+      try (XmlReader xml = openPart(reader.getWorkbookData())) {
+        settings = xml.readElement();
+      }
+      Set<String> hiddenNames = new HashSet<>();
+      for (XmlElement sheet : settings.getChild("sheets").listChildren()) {
+        if (Set.of("hidden", "veryHidden").contains(sheet.getAttribute("state"))) {
+          hiddenNames.add(sheet.attributes().get("name"));
+        }
+      }
+      CellDecoder decoder =
+          new CellDecoder(
+              readSharedStrings(reader, temporaryDirectory),
+              reader.getStylesTable(),
+              Set.of("1", "true")
+                  .contains(settings.getChild("workbookPr").getAttribute("date1904")));
+      for (XSSFReader.SheetIterator parts = reader.getSheetIterator(); parts.hasNext(); ) {
+        parts.next().close();
+        SheetParser sheet =
+            new SheetParser(file, parts.getSheetName(), parts.getSheetPart(), decoder, notes);
+        if (hiddenNames.contains(parts.getSheetName())) {
+          notes.addNote("hidden sheets that were omitted", sheet.getOrigin());
+        } else if (sheet.hasRows()) {
+          sheets.add(sheet);
+        }
+      }
+    } catch (OpenXML4JException | POIXMLException | IllegalArgumentException | IOException e) {
+      throw convertError(e);
+    }
+    if (sheets.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST, file + ": no visible sheet has a value.");
+    }
+    return sheets;
+  }
+
+  private SharedStrings readSharedStrings(XSSFReader reader, Path temporaryDirectory)
+      throws IOException, OpenXML4JException {
+    InputStream input = reader.getSharedStringsData();
+    if (input == null) {
+      return SharedStrings.EMPTY;
+    }
+    try (XmlReader xml = openPart(input)) {
+      return SharedStrings.readTable(xml, temporaryDirectory, arena);
+    }
+  }
+
+  private XmlReader openPart(InputStream input) throws IOException {
+    return new XmlReader(input, file.toString(), notes);
+  }
+
+  private PeerQueryException convertError(Exception cause) {
+    return new PeerQueryException(
+        ErrorCode.INVALID_REQUEST,
+        "%s: the workbook cannot be read. Save it as .xlsx without a password, or as CSV. (%s)"
+            .formatted(file, cause.getMessage()),
+        cause);
+  }
+
+  @Override
+  public void close() {
+    archive.revert();
+    arena.close();
+  }
+}

@@ -1,0 +1,134 @@
+package org.peerquery.lint;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
+import org.peerquery.model.EvaluationMeter;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+
+/**
+ * Decides which source table fills which target table. Tables with the same shape, as in the
+ * layouts of {@code peer import}, are paired first, and the rest by {@link NameMatcher#findTable}.
+ */
+final class TablePairing {
+  /** Fewer equal columns, as in two lookup tables, can be a coincidence. */
+  private static final int MIN_SHAPE_COLUMNS = 5;
+
+  record Pair(Table source, Table target) {}
+
+  private final Layout source;
+  private final Layout target;
+  private final List<Pair> pairs = new ArrayList<>();
+
+  TablePairing(Layout source, Layout target) {
+    this.source = source;
+    this.target = target;
+    source.tables().forEach(this::pairByShape);
+    List<Pair> shapePairs = List.copyOf(pairs);
+    for (Table table : target.tables()) {
+      Table match = NameMatcher.findTable(source, table);
+      // Two target tables of one shape would get the same rows.
+      if (match != null
+          && shapePairs.stream()
+              .noneMatch(
+                  pair ->
+                      pair.target().equals(table)
+                          || (hasSameShape(pair.target(), table)
+                              && !NameMatcher.matchesName(match.name(), table.name())))) {
+        pairs.add(new Pair(match, table));
+      }
+    }
+    pairs.sort(Comparator.comparingInt(pair -> target.tables().indexOf(pair.target())));
+  }
+
+  /** Lists the pairs in the order of the target's tables. */
+  List<Pair> listPairs() {
+    return pairs;
+  }
+
+  /**
+   * If {@code reference} links the detail table {@code table} to its parent, returns the only
+   * foreign key of {@code from} whose table fills that parent. Otherwise returns null.
+   */
+  @Nullable Column findParentReference(Table from, Table table, Column reference) {
+    String parent = findParent(table);
+    if (parent == null || !reference.local() || !parent.equals(reference.referencedTable())) {
+      return null;
+    }
+    Set<String> parents =
+        pairs.stream()
+            .filter(pair -> pair.target().name().equals(parent))
+            .map(pair -> pair.source().name())
+            .collect(Collectors.toSet());
+    List<Column> candidates =
+        from.columns().stream()
+            .filter(
+                column ->
+                    column.local()
+                        && !from.name().equals(column.referencedTable())
+                        && parents.contains(column.referencedTable()))
+            .toList();
+    return candidates.size() == 1 ? candidates.getFirst() : null;
+  }
+
+  /** Pairs {@code from}, and then its detail tables, such as unit_agent with letter_agent. */
+  private void pairByShape(Table from) {
+    if (from.columns().size() < MIN_SHAPE_COLUMNS || findParent(from) != null) {
+      return;
+    }
+    Table table =
+        target.tables().stream()
+            .filter(candidate -> findParent(candidate) == null && hasSameShape(from, candidate))
+            .min(Comparator.comparing(candidate -> !candidate.name().equals(from.name())))
+            .orElse(null);
+    if (table == null) {
+      return;
+    }
+    pairs.add(new Pair(from, table));
+    for (Table sourceDetail : listDetails(source, from)) {
+      listDetails(target, table).stream()
+          .filter(detail -> hasSameShape(sourceDetail, detail))
+          .forEach(detail -> pairs.add(new Pair(sourceDetail, detail)));
+    }
+  }
+
+  private static List<Table> listDetails(Layout layout, Table parent) {
+    return layout.tables().stream()
+        .filter(table -> parent.name().equals(findParent(table)))
+        .toList();
+  }
+
+  /** Returns the table that {@code table} references and is named after, or null. */
+  private static @Nullable String findParent(Table table) {
+    for (Column column : table.columns()) {
+      if (column.referencedTable() != null
+          && table.name().startsWith(column.referencedTable() + "_")) {
+        return column.referencedTable();
+      }
+    }
+    return null;
+  }
+
+  /** The tables have the same columns, and detail tables the same name after their parent's. */
+  private static boolean hasSameShape(Table left, Table right) {
+    EvaluationMeter.chargeIfMetered(EvaluationMeter.MIN_CHARGED_STEPS, 0);
+    return left.columns().size() == right.columns().size()
+        && listShape(left).equals(listShape(right));
+  }
+
+  private static List<String> listShape(Table table) {
+    String parent = findParent(table);
+    return table.columns().stream()
+        .map(
+            column ->
+                parent != null && parent.equals(column.referencedTable())
+                    ? table.name().substring(parent.length())
+                    : column.name() + " " + column.type() + " " + column.local())
+        .toList();
+  }
+}
