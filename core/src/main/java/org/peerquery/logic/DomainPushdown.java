@@ -20,6 +20,7 @@ import org.peerquery.model.Values;
  */
 public final class DomainPushdown {
   private static final int YEAR_LENGTH = 4;
+  private static final int MAX_SPLIT_TEXT_LENGTH = 256;
 
   private static final Term ONE = new Term.Constant(1L);
 
@@ -88,6 +89,9 @@ public final class DomainPushdown {
       } else if (call.function() == ValueFunction.OneWay.CONCAT) {
         pushConcatenatedPoints(Concatenation.splitCall(call), domain);
       } else if (!pushReformattedPoints(call, domain)) {
+        if (WordSource.extractsPart(call.function())) {
+          pushWordsOfPoint(call, domain);
+        }
         for (int index = 0; index < call.getArgumentCount(); index++) {
           Domain preimage = findArgumentDomain(call, index, domain);
           if (preimage != null) {
@@ -95,6 +99,21 @@ public final class DomainPushdown {
           }
         }
       }
+    }
+  }
+
+  /** A list of keywords that has one as an element also has its words. */
+  private void pushWordsOfPoint(Term.Call call, Domain domain) {
+    if (domain.intervals().size() == 1
+        && domain.intervals().getFirst().isPoint()
+        && domain.intervals().getFirst().low() instanceof String text
+        && text.length() <= MAX_SPLIT_TEXT_LENGTH) {
+      pushWords(
+          call,
+          Words.splitWords(Words.spellText(text).getFirst()).stream()
+              .distinct()
+              .map(word -> new WordPattern.Word(List.of(word), /* isPrefix= */ false))
+              .toList());
     }
   }
 

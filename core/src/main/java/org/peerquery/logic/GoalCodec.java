@@ -25,8 +25,13 @@ public final class GoalCodec {
   private GoalCodec() {}
 
   public static EncodedSubquery encodeSubquery(Subquery subquery) {
+    return encodeGoals(subquery, 0);
+  }
+
+  private static EncodedSubquery encodeGoals(Subquery subquery, int locatorColumnCount) {
     return new EncodedSubquery(
         GoalMerger.encodeGoals(subquery.goals())
+            .setLocatorColumnCount(locatorColumnCount)
             .mergeHeader(OutputSources.createHeader(subquery))
             .build()
             .toByteArray());
@@ -34,7 +39,13 @@ public final class GoalCodec {
 
   /** Also requires the current spellings of periods, if a goal reads a period of {@code layout}. */
   public static EncodedSubquery encodeSubquery(Subquery subquery, Layout layout) {
-    EncodedSubquery encoded = encodeSubquery(subquery);
+    return encodeFetch(subquery, layout, 0);
+  }
+
+  /** A peer may return NULL in the first {@code locatorColumnCount} columns of the result. */
+  public static EncodedSubquery encodeFetch(
+      Subquery subquery, Layout layout, int locatorColumnCount) {
+    EncodedSubquery encoded = encodeGoals(subquery, locatorColumnCount);
     boolean readsPeriod =
         subquery.goals().stream()
             .flatMap(

@@ -8,6 +8,8 @@ import org.peerquery.proto.SubqueryProto.Expressions.Kind;
  * A {@link Subquery} whose goals share their atoms, expressions, parts and groups, and refer to
  * them by index. subquery.proto describes the tables. No array may be modified.
  *
+ * @param locatorColumnCount in a record fetch, the number of leading columns that are only filtered
+ *     on; otherwise 0
  * @param atoms their variables are indexes in {@code expressions}
  * @param groups for each group, the indexes in {@code parts} of its alternatives
  * @param goals for each goal, the index in {@code parts} of its required part, and then the indexes
@@ -17,6 +19,7 @@ import org.peerquery.proto.SubqueryProto.Expressions.Kind;
 public record MergedSubquery(
     long layoutFingerprint,
     int columnCount,
+    int locatorColumnCount,
     Expression[] expressions,
     Atom[] atoms,
     Part[] parts,

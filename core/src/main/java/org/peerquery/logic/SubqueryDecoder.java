@@ -72,6 +72,7 @@ final class SubqueryDecoder {
     return new MergedSubquery(
         encoded.getHeader().getLayoutFingerprint(),
         columnCount,
+        checkIndex(encoded.getLocatorColumnCount(), columnCount + 1),
         expressions,
         atoms,
         parts,

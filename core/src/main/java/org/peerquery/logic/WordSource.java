@@ -28,7 +28,12 @@ record WordSource(Set<Term> terms, String literals) {
 
   /** Returns whether {@link #findSource} can look through the one-way {@code function}. */
   static boolean keepsWords(ValueFunction function) {
-    return function == ValueFunction.OneWay.CONCAT || function == ValueFunction.OneWay.TRIM;
+    return function == ValueFunction.OneWay.CONCAT || extractsPart(function);
+  }
+
+  /** Returns whether the result of {@code function} is a part of its first argument. */
+  static boolean extractsPart(ValueFunction function) {
+    return function == ValueFunction.OneWay.TRIM || function == ValueFunction.OneWay.SPLIT_PART;
   }
 
   /** Returns those of {@code words} that only {@code terms} can supply. */
@@ -46,6 +51,12 @@ record WordSource(Set<Term> terms, String literals) {
       Concatenation concatenation = Concatenation.splitCall(call);
       arguments.addAll(concatenation.arguments());
       return concatenation.segments();
+    }
+    if (call.function() == ValueFunction.OneWay.SPLIT_PART) {
+      arguments.add(call.getArgument(0));
+      return call.getArgument(1) instanceof Term.Constant(String delimiter)
+          ? List.of("", delimiter, "")
+          : null;
     }
     arguments.addAll(call.arguments());
     return switch (call.function()) {

@@ -39,6 +39,11 @@ public final class IndexedSet<T> extends AbstractSet<T> {
     return (int) slots[findSlot(element.hashCode(), element)] - 1;
   }
 
+  /** Returns a copy, in the order of insertion. */
+  public List<T> listElements() {
+    return new ArrayList<>(elements);
+  }
+
   public T getElement(int index) {
     return elements.get(index);
   }

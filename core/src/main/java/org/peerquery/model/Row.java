@@ -30,6 +30,18 @@ public final class Row {
     return columnCount == cells.length ? this : new Row(Arrays.copyOf(cells, columnCount));
   }
 
+  /** Returns this row with NULL in its first {@code columnCount} cells. */
+  public Row clearPrefix(int columnCount) {
+    for (int column = 0; column < columnCount; column++) {
+      if (cells[column] != null) {
+        @Nullable Object[] copy = new Object[cells.length];
+        System.arraycopy(cells, columnCount, copy, columnCount, cells.length - columnCount);
+        return new Row(copy);
+      }
+    }
+    return this;
+  }
+
   public List<@Nullable Object> toList() {
     return Collections.<@Nullable Object>unmodifiableList(Arrays.<@Nullable Object>asList(cells));
   }

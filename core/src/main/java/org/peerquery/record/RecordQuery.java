@@ -27,8 +27,8 @@ import org.peerquery.wire.Messages;
 /**
  * The subquery that fetches the records of a locator, whatever its values. It has one goal for each
  * join path of a shape, so a record's rows add up and do not multiply. A result row has the value
- * of each of the locator's terms, the index of a table, and the shape's cells of one row of that
- * table. Immutable.
+ * of each of the locator's terms or NULL, the index of a table, and the shape's cells of one row of
+ * that table. Immutable.
  */
 final class RecordQuery {
   private final RecordSchema schema;
@@ -51,8 +51,8 @@ final class RecordQuery {
             + columnsByTable.values().stream().mapToInt(each -> each.length).max().orElse(0);
     List<Goal> goals = paths.stream().map(path -> new GoalBuilder().buildGoal(path)).toList();
     subquery =
-        GoalCodec.encodeSubquery(
-            new Subquery(schema.getLayoutFingerprint(), goals), schema.getLayout());
+        GoalCodec.encodeFetch(
+            new Subquery(schema.getLayoutFingerprint(), goals), schema.getLayout(), tableColumn);
   }
 
   EncodedSubquery getSubquery() {

@@ -83,6 +83,43 @@ class DomainPushdownTest {
   }
 
   @Test
+  void keepsEveryListThatHasTheElement() {
+    Random random = new Random(3);
+    int narrowedCount = 0;
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      Object[] values = {drawMarkedText(random) + drawText(random) + drawMarkedText(random)};
+      Term term = extractElement(drawText(random), 1 + random.nextInt(3));
+      if (Terms.evaluateTerm(term, values) instanceof String element) {
+        Domain[] domains = new Domain[1];
+        DomainPushdown.pushDomain(term, Domain.ofPoints(List.of(element)), domains);
+        narrowedCount += domains[0] == null ? 0 : 1;
+        assertThat(domains[0] == null || domains[0].contains(values[0]))
+            .as("%s = %s for %s", term, element, values[0])
+            .isTrue();
+      }
+    }
+    assertThat(narrowedCount).isGreaterThan(500);
+  }
+
+  @Test
+  void requiresTheWordsOfAnElementFromItsList() {
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(
+        extractElement(";", 2), Domain.ofPoints(List.of("Alte Musik")), domains);
+
+    assertThat(domains[0])
+        .isEqualTo(Domain.ofPattern(WordPattern.parsePattern("alte musik", false)));
+  }
+
+  private static Term extractElement(String delimiter, long number) {
+    Term part =
+        new Term.Call(
+            OneWay.SPLIT_PART,
+            List.of(COLUMN, new Term.Constant(delimiter), new Term.Constant(number)));
+    return new Term.Call(OneWay.TRIM, List.of(part));
+  }
+
+  @Test
   void splitsAConcatenatedNameAtEachSeparator() {
     Term term =
         new Term.Call(

@@ -10,6 +10,9 @@ import org.peerquery.storage.connector.ProbeMethod;
  * @param flags one bit for each way
  */
 public record ColumnAccess(int flags) {
+  public static final int UNINDEXED_RANK = 0;
+  public static final int UNIQUE_RANK = 2;
+
   private static final int INDEXED = 1;
   private static final int UNIQUE_IN_DATABASE = 2;
   private static final int UNIQUE = 4;
@@ -31,6 +34,13 @@ public record ColumnAccess(int flags) {
             | (method.supportsPatterns() ? PATTERNS : 0)
             | (use == IndexUse.ORDER ? RANGES : 0)
             | (column.supportsRanges() ? ORDER : 0));
+  }
+
+  /** Returns a number that is higher if a lookup of one key reads fewer rows. */
+  public int rankKey() {
+    return !isIndexed() || !supportsKeys()
+        ? UNINDEXED_RANK
+        : isUniqueInDatabase() ? UNIQUE_RANK : 1;
   }
 
   public boolean isIndexed() {

@@ -1,11 +1,15 @@
 package org.peerquery.storage.operator;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.MergedSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.lookup.IndexLayout;
@@ -20,6 +24,14 @@ public final class CompiledSubquery {
   private final int[] partCounts;
   private final @Nullable CompiledGoal[] goals;
   private final @Nullable BitSet[] columnsByTable;
+  private final @Nullable RecordTree recordTree;
+
+  // The arguments and results of the last call of splitGoals, which most requests repeat.
+  private int[] splitGoalIndexes = {};
+  private int[] splitColumns = {};
+  private List<GoalFamily> families = List.of();
+  private final IdentityHashMap<MergedSubquery.Part, CompiledGoal> commonGoals =
+      new IdentityHashMap<>(1);
 
   /** Throws {@code MALFORMED_MESSAGE} if {@code merged} reads anything that is not published. */
   public CompiledSubquery(MergedSubquery merged, IndexLayout layout) {
@@ -34,6 +46,7 @@ public final class CompiledSubquery {
     for (int index = 0; index < partCounts.length; index++) {
       partCounts[index] = countParts(merged.goals()[index]);
     }
+    recordTree = merged.locatorColumnCount() > 0 ? RecordTree.planTree(merged, layout) : null;
   }
 
   static void checkSubquery(boolean condition, String problem) {
@@ -52,6 +65,37 @@ public final class CompiledSubquery {
 
   MergedSubquery getMergedGoals() {
     return merged;
+  }
+
+  /** Returns null unless this is a record fetch, and {@code filters} are on its locator. */
+  @Nullable RecordTree findRecordTree(List<Selection.Filter> filters) {
+    for (int index = 0; index < filters.size(); index++) {
+      if (filters.get(index).column() >= merged.locatorColumnCount()) {
+        return null;
+      }
+    }
+    return recordTree;
+  }
+
+  /** See {@link GoalFamily#splitGoals}. */
+  List<GoalFamily> splitGoals(int[] goalIndexes, int[] columns) {
+    if (!Arrays.equals(goalIndexes, splitGoalIndexes) || !Arrays.equals(columns, splitColumns)) {
+      families = GoalFamily.splitGoals(merged, goalIndexes, columns);
+      splitGoalIndexes = goalIndexes;
+      splitColumns = columns;
+      commonGoals.clear();
+    }
+    return families;
+  }
+
+  /** Returns the goal of a family's {@code common} part. */
+  CompiledGoal getCommonGoal(MergedSubquery.Part common) {
+    CompiledGoal compiled = commonGoals.get(common);
+    if (compiled == null) {
+      compiled = new CompiledGoal(merged.extractGoal(common), layout, common.atoms().length);
+      commonGoals.put(common, compiled);
+    }
+    return compiled;
   }
 
   /** Extracts the goal on first use, because only block joins need it. */

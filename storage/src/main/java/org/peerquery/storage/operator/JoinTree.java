@@ -20,7 +20,6 @@ import org.peerquery.storage.lookup.ColumnAccess;
  */
 final class JoinTree {
   static final int NO_KEY = -1;
-  private static final int UNIQUE_RANK = 2;
   private static final int UNBOUND = Integer.MAX_VALUE;
 
   /** The lookup of one atom's rows. */
@@ -179,11 +178,9 @@ final class JoinTree {
   }
 
   private int rankKey(Atom atom, int keyColumn) {
-    ColumnAccess column =
-        keyColumn == NO_KEY ? null : fetcher.getColumn(atom.getTableIndex(), keyColumn);
-    return column == null || !column.isIndexed() || !column.supportsKeys()
-        ? 0
-        : column.isUniqueInDatabase() ? UNIQUE_RANK : 1;
+    return keyColumn == NO_KEY
+        ? ColumnAccess.UNINDEXED_RANK
+        : fetcher.getColumn(atom.getTableIndex(), keyColumn).rankKey();
   }
 
   private void addStep(int atomIndex) {
@@ -205,7 +202,8 @@ final class JoinTree {
       }
     }
     // A block join stops an existence test at the first match.
-    step.keyColumn = hasNewVariable || rankKey(atom, keyColumn) == UNIQUE_RANK ? keyColumn : NO_KEY;
+    step.keyColumn =
+        hasNewVariable || rankKey(atom, keyColumn) == ColumnAccess.UNIQUE_RANK ? keyColumn : NO_KEY;
     atomSteps[atomIndex] = steps.size();
     steps.add(step);
   }

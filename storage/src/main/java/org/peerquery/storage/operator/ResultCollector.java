@@ -11,6 +11,7 @@ import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Subsumption;
+import org.peerquery.model.IndexedSet;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.WorkBudget;
@@ -44,10 +45,29 @@ final class ResultCollector {
 
   private final @Nullable RecordCounter counter;
 
+  /** The rows of a record fetch, in place of {@code unorderedRows}. */
+  private final @Nullable IndexedSet<Row> fetchedRows;
+
+  private final int locatorColumnCount;
+
   private long bytes;
   private boolean mayCompact = true;
 
   ResultCollector(Selection selection, int goalCount, long memoryLimit, WorkBudget budget) {
+    this(selection, goalCount, 0, memoryLimit, budget);
+  }
+
+  ResultCollector(
+      Selection selection,
+      int goalCount,
+      int locatorColumnCount,
+      long memoryLimit,
+      WorkBudget budget) {
+    this.locatorColumnCount = locatorColumnCount;
+    this.fetchedRows =
+        locatorColumnCount > 0 && selection.page() == null && selection.count() == null
+            ? new IndexedSet<>()
+            : null;
     this.pageCapacity =
         (int)
             Math.max(
@@ -79,7 +99,9 @@ final class ResultCollector {
 
   void addRow(Row row) {
     Selection.Page page = selection.page();
-    if (counter != null) {
+    if (fetchedRows != null) {
+      addFetchedRow(row.clearPrefix(locatorColumnCount));
+    } else if (counter != null) {
       counter.addRow(row);
       bytes = counter.getByteCount();
       checkResultRowCount(counter);
@@ -99,6 +121,28 @@ final class ResultCollector {
     if (bytes > memoryLimit) {
       throw budget.stopAtRowLimit();
     }
+  }
+
+  /** Returns the rows so far, or null unless they are those of a record fetch. */
+  @Nullable List<Row> listFetchedRows() {
+    return fetchedRows == null ? null : fetchedRows.listElements();
+  }
+
+  /** Requires NULL in the locator's columns. Returns the equal row that the result holds. */
+  Row addFetchedRow(Row row) {
+    IndexedSet<Row> rows = Objects.requireNonNull(fetchedRows);
+    int previousCount = rows.size();
+    int index = rows.addElement(row);
+    if (index == previousCount) {
+      long rowBytes = MemoryEstimates.estimateBytes(row);
+      bytes += rowBytes;
+      if (index >= selection.rowLimit()
+          || bytes > Math.min(memoryLimit, SubqueryResult.MAX_ENCODED_BYTES)) {
+        throw budget.stopAtRowLimit();
+      }
+      budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
+    }
+    return rows.getElement(index);
   }
 
   private void checkResultRowCount(RecordCounter recordCounter) {
@@ -144,6 +188,9 @@ final class ResultCollector {
   }
 
   SubqueryResult buildResult() {
+    if (fetchedRows != null) {
+      return new SubqueryResult(fetchedRows.listElements(), false, null);
+    }
     if (counter != null) {
       List<Row> counts = counter.listCounts();
       checkResultRowCount(counter);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -81,27 +82,40 @@ final class RowFetcher {
 
   private @Nullable List<Row> readKeyRows(int tableIndex, int column, Object key, int maxBytes)
       throws SQLException {
-
-    List<Probe> probes = ProbePlanner.planLookup(reader.getColumn(tableIndex, column), column, key);
     List<Row> rows = new ArrayList<>(2);
-    long bytes = 0;
+    long[] bytes = {0};
+    visitKeyRows(
+        tableIndex,
+        column,
+        key,
+        row -> {
+          bytes[0] += MemoryEstimates.estimateBytes(row);
+          if (key.equals(row.get(column))) {
+            rows.add(row);
+          }
+          return bytes[0] <= maxBytes;
+        });
+    return bytes[0] > maxBytes ? null : rows;
+  }
+
+  /**
+   * Passes {@code visitor} at least the rows that have {@code key} in {@code column}, until it
+   * returns false.
+   */
+  void visitKeyRows(int tableIndex, int column, Object key, Predicate<Row> visitor)
+      throws SQLException {
+    List<Probe> probes = ProbePlanner.planLookup(reader.getColumn(tableIndex, column), column, key);
     try (ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size())) {
       for (int index = 0; index < probes.size(); index++) {
         try (Cursor cursor = reader.openCursor(tableIndex, probes.get(index), numbering)) {
           while (cursor.advanceRow()) {
-            Row row = Objects.requireNonNull(reader.readRow(cursor, tableIndex, null));
-            bytes += MemoryEstimates.estimateBytes(row);
-            if (bytes > maxBytes) {
-              return null;
-            }
-            if (key.equals(row.get(column))) {
-              rows.add(row);
+            if (!visitor.test(Objects.requireNonNull(reader.readRow(cursor, tableIndex, null)))) {
+              return;
             }
           }
         }
       }
     }
-    return rows;
   }
 
   /**

@@ -10,7 +10,8 @@ import org.peerquery.storage.lookup.IndexLayout;
 
 /**
  * Compiled subqueries of one schema. A subquery is kept only when it is seen for the second time,
- * so one-off shapes evict nothing and die young. Used by one thread.
+ * so one-off shapes evict nothing and die young. A record fetch is kept at once. Used by one
+ * thread.
  */
 public final class SubqueryCache {
   private static final int MAX_ENCODED_BYTES = 64 << 10;
@@ -46,7 +47,7 @@ public final class SubqueryCache {
     }
     CompiledSubquery compiled = new CompiledSubquery(subquery, layout);
     int hashIndex = Math.floorMod(encoded.hashCode(), RECENT_HASH_COUNT);
-    if (recentHashes[hashIndex] == encoded.hashCode()) {
+    if (subquery.locatorColumnCount() > 0 || recentHashes[hashIndex] == encoded.hashCode()) {
       entries.put(encoded, compiled);
       encodedBytes += encoded.getBytes().length;
       while (encodedBytes > MAX_ENCODED_BYTES) {

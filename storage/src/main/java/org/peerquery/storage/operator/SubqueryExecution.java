@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -41,7 +42,12 @@ public final class SubqueryExecution {
         new TaskState(
             new RowFetcher(subquery, reader, memoryLimit / 4),
             budget,
-            new ResultCollector(selection, merged.goals().length, memoryLimit, budget));
+            new ResultCollector(
+                selection,
+                merged.goals().length,
+                merged.locatorColumnCount(),
+                memoryLimit,
+                budget));
   }
 
   public SubqueryResult buildTruncatedResult() {
@@ -72,7 +78,17 @@ public final class SubqueryExecution {
       checkColumn(count.recordColumn());
       count.aggregates().forEach(aggregate -> checkColumn(aggregate.column()));
     }
-    evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
+    // On a server each lookup would be a round trip.
+    RecordTree tree =
+        page == null && count == null && task.fetcher().isEmbedded()
+            ? subquery.findRecordTree(filters)
+            : null;
+    if (tree == null) {
+      evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
+    } else {
+      evaluateFamilies(new int[] {tree.getAnchorGoal()}, filters, null);
+      tree.joinRows(task, Objects.requireNonNull(task.collector().listFetchedRows()));
+    }
     return task.collector().buildResult();
   }
 
@@ -118,8 +134,7 @@ public final class SubqueryExecution {
 
   private void sampleFamilies(Sample sample) throws SQLException {
     List<Selection.Filter> filters = selection.filters();
-    for (GoalFamily family :
-        GoalFamily.splitGoals(merged, listAllGoals(), listColumns(filters, null))) {
+    for (GoalFamily family : subquery.splitGoals(listAllGoals(), listColumns(filters, null))) {
       MergedSubquery.Part common = family.common();
       if (common == null || !createExecution(common, filters, null).isSelective()) {
         evaluateFamilies(family.goals(), filters, sample);
@@ -129,7 +144,7 @@ public final class SubqueryExecution {
 
   private void evaluateFamilies(
       int[] goals, List<Selection.Filter> filters, @Nullable Sample sample) throws SQLException {
-    for (GoalFamily family : GoalFamily.splitGoals(merged, goals, listColumns(filters, sample))) {
+    for (GoalFamily family : subquery.splitGoals(goals, listColumns(filters, sample))) {
       task.budget().chargeRows(1);
       MergedSubquery.Part common = family.common();
       long remainingGoals = FamilyJoin.ALL_GOALS;
@@ -151,9 +166,7 @@ public final class SubqueryExecution {
       MergedSubquery.Part common,
       List<Selection.Filter> filters,
       GoalExecution.@Nullable Join join) {
-    CompiledGoal goal =
-        new CompiledGoal(merged.extractGoal(common), subquery.getLayout(), common.atoms().length);
-    return new GoalExecution(new GoalRequest(goal, filters, task), join);
+    return new GoalExecution(new GoalRequest(subquery.getCommonGoal(common), filters, task), join);
   }
 
   private void runBlockJoins(
