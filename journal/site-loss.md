@@ -36,6 +36,14 @@ It also starts four of five voters without witnesses, which [cannot be done unai
 
 A saved list of lost members was rejected: saving is what fails, and nobody should type 266 names.
 
+## A flush waits for its witnesses
+
+While 800 peers started on one machine, four of five voters logged `is terminating after a fatal failure`, six times in three minutes. A witness had 2 s for a mark, and none if it
+counted as silent. The failure left the log's flush as an exception, on which MicroRaft ends the node. The voter then repeated its start, which needs more members than a write, and a leader lost its term.
+
+`FlushMarker` now repeats the write, with a timeout that doubles up to 8 s. For Raft that is a stalled disk, which was handled already. Only a fence or a later mark still ends the node.
+A voter that stops during the wait leaves its Raft thread blocked: a return would acknowledge the flush, and MicroRaft logs every exception as fatal.
+
 ## Checks
 
 - `ReserveQuorumTest` enumerates all pairs of quorums of the product's `WitnessGroup`, for three to nine voters and up to 23 reserves, and asserts the three intersections.

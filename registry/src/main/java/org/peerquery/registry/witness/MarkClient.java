@@ -22,9 +22,14 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Transport;
 
 /** Sends a voter's requests to the {@link MarkStore} of other members. Methods block. */
-record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> directories) {
-  private static final long TIMEOUT_MILLIS = 2_000;
+record MarkClient(
+    Transport transport, MarkSigner signer, Supplier<Directory> directories, long timeoutMillis) {
+
   private static final long RESERVE_DELAY_MILLIS = 50;
+
+  MarkClient withTimeout(long otherMillis) {
+    return new MarkClient(transport, signer, directories, otherMillis);
+  }
 
   /** Returns the replies of those {@code members} that answer. */
   Map<String, WitnessProto.MarkReply> readMarks(Collection<String> members) {
@@ -63,6 +68,8 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
    * {@code fallback}, and the members that stored it meet {@code condition}.
    *
    * @return whether the witnesses sufficed
+   * @throws PeerQueryException {@code UNAVAILABLE} if too few members answer, and {@code
+   *     PRECONDITION_FAILED} if some refuse the mark, so that a repetition cannot help
    */
   boolean writeMark(
       Mark mark,
@@ -72,6 +79,7 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
     byte[] request = createRequest().setMark(signed).build().toByteArray();
     Set<String> holders = ConcurrentHashMap.newKeySet();
     Set<String> fencingMembers = ConcurrentHashMap.newKeySet();
+    Set<String> refusingMembers = ConcurrentHashMap.newKeySet();
     Predicate<BiPredicate<WitnessGroup, Set<String>>> isStored =
         alternative ->
             condition.test(holders)
@@ -93,6 +101,8 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
                       fencingMembers.add(member);
                     } else if (reply.getMark().equals(signed)) {
                       holders.add(member);
+                    } else {
+                      refusingMembers.add(member);
                     }
                     if (isStored.test(alternative)) {
                       quorum.complete(true);
@@ -109,7 +119,7 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
     }
     if (!fencingMembers.isEmpty()) {
       throw new PeerQueryException(
-          ErrorCode.UNAVAILABLE,
+          ErrorCode.PRECONDITION_FAILED,
           "peers "
               + new TreeSet<>(fencingMembers)
               + " have a later directory, in which it is no voter");
@@ -118,7 +128,7 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
       Set<String> missing = new TreeSet<>(mark.policy().listHolders());
       missing.removeAll(holders);
       throw new PeerQueryException(
-          ErrorCode.UNAVAILABLE,
+          refusingMembers.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.PRECONDITION_FAILED,
           "too many of its witnesses did not store its mark: "
               + missing
               + "; start them"
@@ -148,7 +158,7 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
 
   private CompletableFuture<WitnessProto.MarkReply> sendRequest(String member, byte[] request) {
     return transport
-        .sendRequest(member, Protocol.MARK, request, Deadline.afterMillis(TIMEOUT_MILLIS))
+        .sendRequest(member, Protocol.MARK, request, Deadline.afterMillis(timeoutMillis))
         .thenApply(reply -> parseMessage(WitnessProto.MarkReply.parser(), reply));
   }
 }

@@ -47,6 +47,9 @@ public final class MarkRegister {
   public static final String RESUME_ADVICE =
       ", or if they are lost, run 'peerquery peer resume' at a voter";
 
+  /** The usual timeout of a request to a witness. */
+  public static final long TIMEOUT_MILLIS = 2_000;
+
   private static final long RESUMPTION_TIMEOUT_MILLIS = 25_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkRegister.class);
 
@@ -86,7 +89,7 @@ public final class MarkRegister {
     localName = identity.getName();
     this.directories = directories;
     signer = new MarkSigner(identity);
-    client = new MarkClient(transport, signer, directories);
+    client = new MarkClient(transport, signer, directories, TIMEOUT_MILLIS);
   }
 
   /** Returns whether the network of {@code directory} has the members and voters for witnesses. */
@@ -198,10 +201,10 @@ public final class MarkRegister {
   }
 
   /** Returns once a mark with {@code term} and {@code position} is stored. */
-  public synchronized void advanceMark(int term, LogPosition position) {
+  public synchronized void advanceMark(int term, LogPosition position, long timeoutMillis) {
     Mark nextMark = mark.mergeMark(new Mark(term, position, mark.policy()));
     if (!isStored || !nextMark.equals(mark)) {
-      storeMark(nextMark);
+      storeMark(client.withTimeout(timeoutMillis), nextMark, _ -> true);
     }
     replaceDepartedWitnesses();
   }
@@ -287,7 +290,7 @@ public final class MarkRegister {
       Set<WitnessGroup> jointGroups = new HashSet<>(mark.policy().groups());
       jointGroups.add(group);
       // A voter that loses its disk finds its witnesses at the other voters.
-      storeMark(mark.advanceEpoch(1, jointGroups), group::hasVoterMajority);
+      storeMark(client, mark.advanceEpoch(1, jointGroups), group::hasVoterMajority);
       storeMark(mark.advanceEpoch(1, Set.of(group)));
       savePolicyFile();
       LOGGER.info("this voter's witnesses are {}", group.witnesses());
@@ -296,14 +299,14 @@ public final class MarkRegister {
   }
 
   private void storeMark(Mark nextMark) {
-    storeMark(nextMark, _ -> true);
+    storeMark(client, nextMark, _ -> true);
   }
 
   /** Keeps {@code nextMark} even if the write fails, since some members may have stored it. */
-  private void storeMark(Mark nextMark, Predicate<Set<String>> condition) {
+  private void storeMark(MarkClient writer, Mark nextMark, Predicate<Set<String>> condition) {
     mark = nextMark;
     isStored = false;
-    if (!client.writeMark(nextMark, condition, this::hasFallbackQuorum)) {
+    if (!writer.writeMark(nextMark, condition, this::hasFallbackQuorum)) {
       needsRefresh.set(true);
     }
     isStored = true;

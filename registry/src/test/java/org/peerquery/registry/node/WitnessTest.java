@@ -1,5 +1,6 @@
 package org.peerquery.registry.node;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +99,28 @@ class WitnessTest {
     network.stopNodes("a b c d e");
 
     assertThat(network.startNodes("c d e").awaitConfirmation("jena")).isEqualTo(version);
+  }
+
+  @Test
+  void leaderKeepsItsTermWhileItsWitnessesAreAbsent() throws IOException {
+    network.putEdit("a", "jena", 0);
+    String leader = network.awaitLeader();
+    int term = network.readStatus(leader, leader).join().term();
+    String absent =
+        String.join(" ", VOTERS.stream().filter(not(leader::equals)).limit(2).toList())
+            + MEMBERS.replace("jena", "");
+    network.stopNodes(absent);
+
+    CompletableFuture<?> change =
+        network.getNode(leader).setRole("jena", Role.RELAY, true, createDeadline());
+    waitUntil(
+        "the leader waits for its witnesses",
+        () ->
+            network.readStatus(leader, leader).join().problem().contains("did not store its mark"));
+    network.startNodes(MEMBERS.replace("jena ", ""));
+
+    change.join();
+    assertThat(network.readStatus(leader, leader).join().term()).isEqualTo(term);
   }
 
   @Test

@@ -69,7 +69,9 @@ class ReplicaElectionTest {
       replica =
           new Replica(CANDIDATE, store, new AppliedState(_ -> {}, (_, _) -> {}), createTransport());
       try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-        Future<?> run = thread.submit(() -> replica.runUntilTerminated(() -> {}, () -> false));
+        Future<?> run =
+            thread.submit(
+                () -> replica.runUntilTerminated(() -> {}, () -> false, new CompletableFuture<>()));
         try {
           check.call();
         } finally {
