@@ -2,6 +2,7 @@ full_name: Bonn Letter Archive
 tables: [document, creator]
 records: {creator: document_id}
 links: {document: "https://bonn.example.org/letters/{id}"}
+search_box: {public: true}
 searches:
   - title: Letters by name
     sql: >-

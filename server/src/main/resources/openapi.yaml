@@ -413,9 +413,34 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/search-box:
+    get:
+      summary: Returns the `queries` of the search box by name, each with `sql` and `params` for `/v1/query`.
+      x-access: query
+      parameters:
+        - {name: text, in: query, description: The text of SEARCH., schema: {type: string}}
+        - {name: year, in: query, schema: {type: integer}}
+        - {name: archive, in: query, description: A member's name., schema: {type: string}}
+        - {name: kind, in: query, schema: {type: string}}
+        - {name: name, in: query, description: Spellings of a person. With `id` they replace `text`., schema: {type: array, items: {type: string}}}
+        - {name: id, in: query, description: Authority ids of that person., schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/public/search-box:
+    get:
+      summary: Answers one query of a public search box. Without `query`, lists the names of its `queries`.
+      x-access: public
+      security: []
+      parameters:
+        - {name: query, in: query, description: "Its name, such as `rows`.", schema: {type: string}}
+        - {name: text, in: query, description: "This and `year`, `archive`, `kind`, `name` and `id` are as for `/v1/search-box`.", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/public/searches:
     get:
-      summary: Lists the `title` and the `parameters` of the saved searches that are open to the public.
+      summary: Lists the `title` and the `parameters` of the saved searches that are open to the public, and whether the `search_box` is.
       x-access: public
       security: []
       responses:

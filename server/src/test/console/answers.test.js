@@ -218,6 +218,7 @@ test("a filter stays visible when the counts fail", async (context) => {
 
 test("the counts use the version of the rows although a mapping is saved meanwhile", async (context) => {
   const page = await openBonn(context, {});
+  await page.getByLabel("Saved search").selectOption("Letters by name");
   await page.getByLabel("Name, in any order").fill("goethe");
   const sql = await readFile("examples/demo/mappings/weimar_to_bonn.sql", "utf8");
   context.after(() => demo.changeMapping("weimar_to_bonn", sql));
@@ -324,6 +325,7 @@ test("a repeated suspension and an exclusion name the suspension in force", asyn
 
 test("the counts name an archive that stopped after it sent its rows", async (context) => {
   const page = await openBonn(context, {});
+  await page.getByLabel("Saved search").selectOption("Letters by name");
   await page.getByLabel("Name, in any order").fill("goethe");
   const peerKilled = page.waitForResponse("**/v1/query").then(() => demo.killPeer("vienna"));
   await page.route("**/v1/query", async (route) => {

@@ -26,7 +26,7 @@ for (const [part, prefix] of [
 ]) {
   test(`a query ends with an error when the response's ${part} stalls`, async (context) => {
     const page = await openConsole(context, browser, url, TOKEN);
-    await findButton(page, "Search").waitFor();
+    await page.getByLabel("Saved search").selectOption("All letters");
     await page.clock.install();
     stall.prefix = prefix;
     context.after(() => {
@@ -55,6 +55,7 @@ test("signing out reaches the other tabs", async (context) => {
   const page = await openConsole(context, browser, url, TOKEN);
   const otherPage = await page.context().newPage();
   await signIn(otherPage, url, TOKEN);
+  await otherPage.getByLabel("Saved search").selectOption("All letters");
   await findButton(otherPage, "Search").press("Enter");
   await waitForText(otherPage, "Letter 0");
   await findButton(page, "Sign out").press("Enter");
@@ -131,6 +132,7 @@ test("a sign-in form ends when another tab stores a token for the browser", asyn
 test("the coverage panel says why a peer is excluded", async (context) => {
   const [noPath, unmapped] = answer.excluded;
   const page = await openConsole(context, browser, url, TOKEN);
+  await page.getByLabel("Saved search").selectOption("All letters");
   await findButton(page, "Search").press("Enter");
   await waitForText(page, "2 excluded");
   await page.getByLabel("Find an archive").selectOption(noPath.peers[0]);

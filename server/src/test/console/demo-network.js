@@ -32,6 +32,7 @@ export class DemoNetwork {
   async startPeers() {
     this.#directory = await mkdtemp(path.join(tmpdir(), "peerquery-console-"));
     const demoArguments = ["demo", "--directory", this.#directory];
+    if (process.env.DEMO_BASE_PORT) demoArguments.push("--base-port", process.env.DEMO_BASE_PORT);
     this.output = (
       await runProcess("bin/peerquery", demoArguments, { env: DEMO_ENVIRONMENT })
     ).stdout;

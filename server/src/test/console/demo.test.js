@@ -54,18 +54,18 @@ function downloadByCommand(format, sql, param) {
   );
 }
 
-test("the public page runs its one search without a token", async (context) => {
+test("the public page runs a saved search without a token", async (context) => {
   const page = await browser.newPage();
   context.after(() => page.close());
   await page.goto(/Public search: +(.+)/.exec(demo.output)?.[1] ?? "");
   await page.getByLabel("Start of the name").fill("goethe");
-  assert.equal(await page.locator("form").count(), 1);
+  assert.equal(await page.locator("form").count(), 2);
   await page.keyboard.press("Enter");
   await waitForText(page, /Complete answer.*8 rows/);
   assert.equal(await page.getByLabel("Start of the name").inputValue(), "goethe");
 });
 
-test("the demo's link leads to a saved search, by keyboard", async (context) => {
+test("the demo's link leads to the search box, by keyboard", async (context) => {
   const [, url, tokenFile] = /Web console: +(.+)\nIts token: +cat (.+)/.exec(demo.output) ?? [];
   const token = (await readFile(tokenFile, "utf8")).trim();
   assert.ok(!demo.output.includes(token));

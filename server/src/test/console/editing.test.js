@@ -128,6 +128,7 @@ for (const [browserName, browser] of Object.entries(browsers)) {
     const searches = [{ title: "No labels", sql: TITLE_SQL, parameters: [] }];
     await page.route("**/v1/searches", (route) => route.fulfill({ json: { searches } }));
     await page.reload();
+    await page.getByLabel("Saved search").selectOption("No labels");
     await page.getByLabel("Parameter 1").fill("1811");
     await findButton(page, "Search").click();
     await waitForText(page, "On music for Egmont");
@@ -203,6 +204,7 @@ for (const [browserName, browser] of Object.entries(browsers)) {
   testPage("a name's counts narrow its letters by year and by archive", {}, async (page) => {
     /** @param {string} name */
     const waitForHeading = (name) => page.getByRole("heading", { name, exact: true }).waitFor();
+    await page.getByLabel("Saved search").selectOption("Letters by name");
     await page.getByLabel("Name, in any order").fill("wolfgang goethe");
     await page.keyboard.press("Enter");
     await waitForHeading("8 letters");

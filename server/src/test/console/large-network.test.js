@@ -24,6 +24,7 @@ test("pages 100,000 rows and draws 800 peers without overlap", async (context) =
     context.diagnostic(`${description}: ${Math.round(performance.now() - startMillis)} ms`);
   }
 
+  await page.getByLabel("Saved search").selectOption("All letters");
   await findButton(page, "Search").focus();
   await reportDuration("show the answer", async () => {
     await page.keyboard.press("Enter");

@@ -14,6 +14,7 @@ import { formatLink } from "./links.js";
 import { hasZeroLimit } from "./parameters.js";
 import { createResultTable } from "./result-table.js";
 import { createTraceDescription } from "./row-trace.js";
+import { mergeRecords, SEARCH_BOX_TITLE } from "./search-box.js";
 import { createStaleMarker } from "./stale-marker.js";
 
 /** @import { Answer, Query } from "./api.js" @import { Link } from "./links.js" */
@@ -121,7 +122,12 @@ export function createAnswerPanel(session, errorView) {
   /** @param {Query} query @param {Answer} answer @param {Link} link @param {() => unknown} onRetry */
   function showAnswer(query, answer, link, onRetry) {
     const coverage = createCoveragePanel(session, answer);
-    const table = createResultTable(answer, coverage.selectPeers, async (row) => {
+    const { answer: shownAnswer, rowIndexes } =
+      link.search === SEARCH_BOX_TITLE
+        ? mergeRecords(answer)
+        : { answer, rowIndexes: answer.rows.map((_, index) => [index]) };
+    const table = createResultTable(shownAnswer, coverage.selectPeers, async (shownRow) => {
+      const row = answer.rows[rowIndexes[shownAnswer.rows.indexOf(shownRow)][0]];
       const trace = await session.client.traceRow({ ...query, version: answer.version }, row);
       coverage.selectPaths(trace.paths);
       return createTraceDescription(session, answer, trace);
@@ -132,13 +138,19 @@ export function createAnswerPanel(session, errorView) {
         : table.element;
     const linkArea = createElement("div");
     const toolbar = createToolbar(
-      createButton("Download CSV", () => downloadCsv(query, answer, table.getRowOrder())),
+      createButton("Download CSV", () =>
+        downloadCsv(
+          query,
+          answer,
+          table.getRowOrder().flatMap((index) => rowIndexes[index]),
+        ),
+      ),
       createButton("Download JSON", () => downloadJson(query, answer)),
       createButton("Copy link", () =>
         copyLink(formatLink({ ...link, version: answer.version }), linkArea),
       ),
     );
-    statusArea.replaceChildren(createStatusBanner(answer, coverage.selectPeers, onRetry));
+    statusArea.replaceChildren(createStatusBanner(shownAnswer, coverage.selectPeers, onRetry));
     content.append(
       ...createWarningBoxes(answer.warnings),
       createElement(

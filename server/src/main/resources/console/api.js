@@ -101,6 +101,11 @@ export class ApiClient extends EventTarget {
     return (await this.#requestJson("v1/searches")).searches;
   }
 
+  /** @param {URLSearchParams} parameters @returns {Promise<Record<string, Query>>} */
+  async getSearchBoxQueries(parameters) {
+    return (await this.#requestJson(`v1/search-box?${parameters}`)).queries;
+  }
+
   /** @param {string} peer @returns {Promise<Table[]>} */
   async listTables(peer) {
     return (await this.#requestJson(`v1/peers/${encodeURIComponent(peer)}`)).tables;
@@ -131,7 +136,7 @@ export class ApiClient extends EventTarget {
     return parseAnswer(json);
   }
 
-  /** @returns {Promise<{peer: string | null, searches: Omit<SavedSearch, "sql">[]}>} */
+  /** @returns {Promise<{peer: string | null, search_box: boolean, searches: Omit<SavedSearch, "sql">[]}>} */
   listPublicSearches() {
     return this.#requestJson("v1/public/searches");
   }
@@ -139,6 +144,16 @@ export class ApiClient extends EventTarget {
   /** @param {URLSearchParams} parameters the `search` and each `param` */
   async runPublicSearch(parameters) {
     return parseAnswer(await this.#requestText(`v1/public/answer?${parameters}`));
+  }
+
+  /** @returns {Promise<string[]>} */
+  async listPublicBoxQueries() {
+    return (await this.#requestJson("v1/public/search-box")).queries;
+  }
+
+  /** @param {URLSearchParams} parameters the `query`, the `text` and the filters */
+  async runPublicBoxQuery(parameters) {
+    return parseAnswer(await this.#requestText(`v1/public/search-box?${parameters}`));
   }
 
   /** @returns {Promise<import("./health-view.js").NetworkStatus>} */

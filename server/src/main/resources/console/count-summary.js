@@ -1,4 +1,4 @@
-/** Shows the number of records of a search, and its counts by year and by archive as filters. */
+/** Shows the number of records of a search, and its counts by year, archive and kind as filters. */
 import { getFullName } from "./api.js";
 import { formatCell } from "./cells.js";
 import {
@@ -13,32 +13,31 @@ import {
   formatNames,
 } from "./dom.js";
 
-/**
- * @import { Answer } from "./api.js"
- * @typedef {Pick<import("./links.js").Link, "year" | "archive">} Filters
- */
+/** @import { Answer } from "./api.js" @import { Filters } from "./links.js" */
 
 /** Over a longer range, as after a mistyped year, the chart omits the years without records. */
 const MAX_CONTINUOUS_YEAR_COUNT = 300;
 const MAX_AXIS_LABEL_COUNT = 8;
 const MAX_NAMED_PEERS = 8;
+const MAX_NAMED_PICKS = 3;
+const FILTER_NAMES = /** @type {const} */ (["year", "archive", "kind"]);
 
 /**
- * @param {string} noun @param {Answer} byArchive @param {Answer | undefined} byYear
+ * @param {string} noun @param {{archive: Answer, year?: Answer, kind?: Answer}} answers
  * @param {Filters} filters @param {(change: Filters) => void} onFilter @param {() => unknown} onRetry
  */
-export function createCountSummary(noun, byArchive, byYear, filters, onFilter, onRetry) {
-  const archiveCounts = [...readCounts(byArchive)].sort(([, left], [, right]) => right - left);
-  const total = archiveCounts
+export function createCountSummary(noun, answers, filters, onFilter, onRetry) {
+  const { archive: byArchive, year: byYear, kind: byKind } = answers;
+  const total = [...readCounts(byArchive)]
     .filter(([archive]) => archive === (filters.archive ?? archive))
     .reduce((sum, [, count]) => sum + count, 0);
   const unreachedNames = new Set(
-    [byArchive, byYear].flatMap(
+    [byArchive, byYear, byKind].flatMap(
       (answer) => answer?.unreached.map(({ peer }) => getFullName(answer, peer)) ?? [],
     ),
   );
 
-  /** @param {keyof Filters} name @param {string} value @param {number} count @param {number} maxCount */
+  /** @param {"year" | "archive" | "kind"} name @param {string} value @param {number} count @param {number} maxCount */
   function createBar(name, value, count, maxCount) {
     const isSelected = filters[name] === value;
     const bar = createButton("", () => onFilter({ [name]: isSelected ? undefined : value }), "bar");
@@ -76,21 +75,30 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter, o
     );
   }
 
-  function createArchiveList() {
-    const bars = archiveCounts.map(([archive, count]) => {
-      const bar = createBar("archive", archive, count, archiveCounts[0][1]);
+  /** Returns no list without a known value. @param {"archive" | "kind"} name @param {Answer | undefined} answer */
+  function createLists(name, answer) {
+    const counts = [...(answer ? readCounts(answer) : [])]
+      .filter(([value]) => value !== "")
+      .sort(([, left], [, right]) => right - left);
+    const bars = counts.map(([value, count]) => {
+      const bar = createBar(name, value, count, counts[0][1]);
       bar.append(
-        createElement("span", {}, getFullName(byArchive, archive)),
+        createElement("span", {}, name === "archive" ? getFullName(byArchive, value) : value),
         createElement("b", {}, count.toLocaleString("en")),
       );
       return bar;
     });
-    return createElement(
-      "div",
-      { className: "stack" },
-      createNote("By archive"),
-      keepSelectionVisible(createElement("div", { className: "archive-list" }, ...bars)),
-    );
+    const list = createElement("div", { className: `count-list ${name}-list` }, ...bars);
+    return bars.length === 0
+      ? []
+      : [
+          createElement(
+            "div",
+            { className: "stack" },
+            createNote(`By ${name}`),
+            keepSelectionVisible(list),
+          ),
+        ];
   }
 
   const heading = `${byArchive.status === "partial" ? "At least " : ""}${formatCount(total, noun)}`;
@@ -104,7 +112,8 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter, o
       "div",
       { className: "charts" },
       ...(byYear?.rows.length ? [createYearChart(byYear)] : []),
-      ...(archiveCounts.length > 0 ? [createArchiveList()] : []),
+      ...createLists("archive", byArchive),
+      ...createLists("kind", byKind),
     ),
   );
 }
@@ -114,7 +123,8 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter, o
  * @param {string} noun @param {unknown} error @param {Filters} filters @param {(change: Filters) => void} onFilter
  */
 export function createCountFailure(noun, error, filters, onFilter) {
-  const isFiltered = filters.year !== undefined || filters.archive !== undefined;
+  const isFiltered =
+    FILTER_NAMES.some((name) => filters[name] !== undefined) || listPicks(filters).length > 0;
   return createElement(
     "div",
     { className: "card counts" },
@@ -129,16 +139,30 @@ export function createCountFailure(noun, error, filters, onFilter) {
  * @param {Answer} [answer] has the archive's full name
  */
 function createFilterHeading(subject, filters, onFilter, answer) {
-  const { year, archive } = filters;
+  const { year, archive, kind } = filters;
+  const picks = listPicks(filters);
   const heading = [
     subject,
+    picks.length > 0 &&
+      `with ${formatNames(
+        picks.map((pick) => `“${pick}”`),
+        MAX_NAMED_PICKS,
+      )}`,
+    kind !== undefined && `of the kind “${kind}”`,
     year !== undefined && `of ${year}`,
     archive !== undefined && `at ${answer ? getFullName(answer, archive) : archive}`,
   ];
-  const resetButtons = /** @type {const} */ (["year", "archive"])
-    .filter((name) => filters[name] !== undefined)
-    .map((name) => createButton(`All ${name}s`, () => onFilter({ [name]: undefined }), "link"));
+  const resetButtons = FILTER_NAMES.filter((name) => filters[name] !== undefined).map((name) =>
+    createButton(`All ${name}s`, () => onFilter({ [name]: undefined }), "link"),
+  );
+  if (picks.length > 0)
+    resetButtons.push(createButton("All matches", () => onFilter({ names: [], ids: [] }), "link"));
   return createToolbar(createElement("h2", {}, heading.filter(Boolean).join(" ")), ...resetButtons);
+}
+
+/** @param {Filters} filters */
+function listPicks({ names = [], ids = [] }) {
+  return [...names, ...ids];
 }
 
 /** @param {string} noun @param {string[]} unreachedNames @param {() => unknown} onRetry */

@@ -1,19 +1,38 @@
 /**
  * The page's state in the URL fragment, which a browser sends to no server. It never holds a token.
  *
- * @typedef {{view: string, search?: string, sql?: string, params?: string[], version?: number,
- *   year?: string, archive?: string, draft?: string}} Link
+ * @typedef {{year?: string, archive?: string, kind?: string, names?: string[], ids?: string[]}} Filters
+ * @typedef {Filters & {view: string, search?: string, sql?: string, params?: string[],
+ *   version?: number, draft?: string}} Link
  * @typedef {{element: HTMLElement, openLink: (link: Link) => unknown}} View
  */
 
 /** @param {Link} link */
-export function formatLink({ params = [], ...fields }) {
-  const fragment = new URLSearchParams();
+export function formatLink(link) {
+  return `${location.origin}${location.pathname}#${formatParameters(link)}`;
+}
+
+/** @param {Partial<Link> & {text?: string, query?: string}} values */
+export function formatParameters({ params = [], names = [], ids = [], ...fields }) {
+  const parameters = new URLSearchParams();
   for (const [name, value] of Object.entries(fields)) {
-    if (value !== undefined) fragment.set(name, String(value));
+    if (value !== undefined) parameters.set(name, String(value));
   }
-  for (const value of params) fragment.append("param", value);
-  return `${location.origin}${location.pathname}#${fragment}`;
+  for (const [name, values] of Object.entries({ param: params, name: names, id: ids })) {
+    for (const value of values) parameters.append(name, value);
+  }
+  return parameters;
+}
+
+/** @param {URLSearchParams} parameters @returns {Filters} */
+export function readFilters(parameters) {
+  return {
+    year: parameters.get("year") ?? undefined,
+    archive: parameters.get("archive") ?? undefined,
+    kind: parameters.get("kind") ?? undefined,
+    names: parameters.getAll("name"),
+    ids: parameters.getAll("id"),
+  };
 }
 
 /** @returns {Link} */
@@ -31,8 +50,7 @@ export function readCurrentLink() {
     search: fragment.get("search") ?? undefined,
     sql: fragment.get("sql") ?? undefined,
     params: fragment.getAll("param"),
-    year: fragment.get("year") ?? undefined,
-    archive: fragment.get("archive") ?? undefined,
+    ...readFilters(fragment),
     draft: fragment.get("draft") ?? undefined,
     version: version === null ? undefined : Number(version),
   };

@@ -1,4 +1,4 @@
-/** The page of the saved searches that need no token. Its URL holds the search and its values. */
+/** The page of the search box and the saved searches that need no token. Its URL holds the search and its values. */
 import { createStatusBanner } from "./answer-status.js";
 import { ApiClient } from "./api.js";
 import {
@@ -8,8 +8,17 @@ import {
   createForm,
   createNote,
   createSubmitButton,
+  createWarningBoxes,
 } from "./dom.js";
+import { formatParameters, readFilters } from "./links.js";
 import { createResultTable } from "./result-table.js";
+import {
+  createSyntaxNote,
+  loadSummary,
+  mergeRecords,
+  SEARCH_BOX_LABEL,
+  SEARCH_BOX_TITLE,
+} from "./search-box.js";
 import { createStaleMarker } from "./stale-marker.js";
 
 const client = new ApiClient("");
@@ -21,11 +30,12 @@ const staleMarker = createStaleMarker(answerArea);
 
 document.body.replaceChildren(createElement("header", {}, heading), main);
 try {
-  const { peer, searches } = await client.listPublicSearches();
+  const { peer, search_box: hasSearchBox, searches } = await client.listPublicSearches();
   if (peer === null) {
     main.append(createNote("This archive has no public searches."));
   } else {
     document.title = heading.textContent = `Search ${peer} and its network`;
+    if (hasSearchBox) searches.unshift({ title: SEARCH_BOX_TITLE, parameters: [SEARCH_BOX_LABEL] });
     main.append(...searches.map(createSearchForm), staleMarker.element, answerArea);
     if (urlParameters.has("search")) await runSearch();
   }
@@ -49,7 +59,7 @@ function createSearchForm(search) {
   }
   const form = createForm(
     openSearch,
-    createElement("h2", {}, search.title),
+    search.title === SEARCH_BOX_TITLE ? createSyntaxNote() : createElement("h2", {}, search.title),
     ...inputs.map((input, index) => createField(search.parameters[index], input)),
     createSubmitButton("Search"),
   );
@@ -64,11 +74,16 @@ function createSearchForm(search) {
 async function runSearch() {
   answerArea.replaceChildren(createNote("Asking the archives…"));
   try {
-    const answer = await client.runPublicSearch(urlParameters);
+    const [answer, ...summary] =
+      urlParameters.get("search") === SEARCH_BOX_TITLE
+        ? await runSearchBox()
+        : [await client.runPublicSearch(urlParameters)];
     // The paths of a peer are shown only in the console, which can read the network.
     const ignoreSelection = () => {};
     answerArea.replaceChildren(
       createStatusBanner(answer, ignoreSelection, runSearch),
+      ...summary,
+      ...createWarningBoxes(answer.warnings),
       createElement(
         "div",
         { className: "card" },
@@ -78,4 +93,23 @@ async function runSearch() {
   } catch (error) {
     answerArea.replaceChildren(createErrorBox(error));
   }
+}
+
+async function runSearchBox() {
+  const text = urlParameters.get("param") ?? "";
+  const filters = readFilters(urlParameters);
+  /** @param {string} query */
+  const runQuery = (query) =>
+    client.runPublicBoxQuery(formatParameters({ query, text, ...filters }));
+  /** @param {import("./links.js").Filters} change */
+  const applyFilter = (change) =>
+    location.assign(
+      `?${formatParameters({ search: SEARCH_BOX_TITLE, params: [text], ...filters, ...change })}`,
+    );
+  return Promise.all([
+    runQuery("rows").then((answer) => mergeRecords(answer).answer),
+    client
+      .listPublicBoxQueries()
+      .then((names) => loadSummary(names, runQuery, filters, applyFilter, runSearch)),
+  ]);
 }

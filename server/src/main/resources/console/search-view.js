@@ -1,4 +1,4 @@
-/** Offers the saved searches of peer.yaml as forms. */
+/** Offers the search box, and the saved searches of peer.yaml as forms. */
 import { createAnswerPanel } from "./answer-panel.js";
 import { createCountFailure, createCountSummary } from "./count-summary.js";
 import { deriveQueries } from "./counted-search.js";
@@ -7,15 +7,18 @@ import {
   createErrorBox,
   createField,
   createForm,
-  createNote,
   createSubmitButton,
   createToolbar,
 } from "./dom.js";
-import { formatLink, pushLink } from "./links.js";
+import { formatLink, formatParameters, pushLink } from "./links.js";
 import { countParameters, describeSearchError } from "./parameters.js";
+import { createSyntaxNote, loadSummary, SEARCH_BOX_LABEL, SEARCH_BOX_TITLE } from "./search-box.js";
 import { createStaleErrorBox } from "./stale-marker.js";
 
-/** @import { Counts, Query, SavedSearch } from "./api.js" @import { Link, View } from "./links.js" */
+/** @import { Counts, Query, SavedSearch } from "./api.js" @import { Filters, Link, View } from "./links.js" */
+
+/** The peer writes its SQL for each search. @type {SavedSearch} */
+const SEARCH_BOX = { title: SEARCH_BOX_TITLE, sql: "?", parameters: [SEARCH_BOX_LABEL] };
 
 /**
  * @param {import("./sign-in.js").Session} session
@@ -35,12 +38,16 @@ export function createSearchView(session, onEditAsSql) {
   let typedValues = [];
   /** What was typed into the fields of the other searches. @type {Map<string, string>} */
   const valuesByLabel = new Map();
+  /** Grows with each search and each new form, so that late queries of the search box are dropped. */
+  let searchCount = 0;
   const errorArea = createElement("div");
   const panel = createAnswerPanel(session, {
     showError,
     clearError: () => errorArea.replaceChildren(),
   });
   const selector = createElement("select", { onchange: switchSearch });
+  const selectorField = createField("Saved search", selector);
+  const syntaxNote = createSyntaxNote();
   const fields = createElement("div", { className: "fields" });
   const sqlAnchor = createElement("a", { onclick: onEditAsSql }, "Edit as SQL");
   const form = createForm(
@@ -48,12 +55,8 @@ export function createSearchView(session, onEditAsSql) {
       pushLink(getLink());
       runSearch(getLink());
     },
-    createToolbar(
-      createField("Saved search", selector),
-      fields,
-      createSubmitButton("Search"),
-      sqlAnchor,
-    ),
+    createToolbar(selectorField, fields, createSubmitButton("Search"), sqlAnchor),
+    syntaxNote,
   );
   fields.addEventListener("input", recordEdit);
   const element = createElement("section");
@@ -86,6 +89,7 @@ export function createSearchView(session, onEditAsSql) {
     sqlAnchor.href = isEdited
       ? formatLink({ view: "sql", sql: getSearch().sql, params: getLink().params })
       : answeredSqlUrl;
+    sqlAnchor.hidden = isEdited && getSearch() === SEARCH_BOX;
     panel.setStale(isEdited);
   }
 
@@ -112,7 +116,9 @@ export function createSearchView(session, onEditAsSql) {
       createElement("input", { required: true, value: values[index] ?? "" }),
     );
     fields.replaceChildren(...labels.map((label, index) => createField(label, inputs[index])));
+    syntaxNote.hidden = getSearch() !== SEARCH_BOX;
     panel.clearAnswer();
+    searchCount++;
     answeredUrl = "";
     recordEdit();
   }
@@ -129,10 +135,45 @@ export function createSearchView(session, onEditAsSql) {
     const { sql, counts } = getSearch();
     const query = { sql, params: getLink().params };
     answeredUrl = formatLink(getLink());
+    if (getSearch() === SEARCH_BOX) return runSearchBox(link);
     setAnsweredSql(query, link);
     return counts
       ? runCountedSearch(query, counts, link).catch(showError)
       : panel.runQuery(query, link);
+  }
+
+  /** @param {Link} link @returns {(change: Filters) => void} */
+  function createFilterHandler(link) {
+    return (change) => {
+      typedValues = inputs.map((input) => input.value);
+      location.assign(formatLink({ ...link, ...change }));
+    };
+  }
+
+  /** @param {Link} link */
+  async function runSearchBox(link) {
+    const searchNumber = ++searchCount;
+    const { year, archive, kind, names, ids } = link;
+    const filters = { year, archive, kind, names, ids };
+    panel.clearAnswer();
+    const queries = await session.client
+      .getSearchBoxQueries(formatParameters({ text: getLink().params[0], ...filters }))
+      .catch((error) => {
+        if (searchNumber === searchCount) showError(error);
+      });
+    if (!queries || searchNumber !== searchCount) return;
+    setAnsweredSql(queries.rows, link);
+    const pendingAnswer = panel.runQuery(queries.rows, link, (runQuery, onRetry) =>
+      loadSummary(
+        Object.keys(queries),
+        (name) => runQuery(queries[name]),
+        filters,
+        createFilterHandler(link),
+        onRetry,
+      ),
+    );
+    recordEdit();
+    await pendingAnswer;
   }
 
   /** @param {Query} query @param {Counts} counts @param {Link} link */
@@ -140,35 +181,23 @@ export function createSearchView(session, onEditAsSql) {
     const { rows, byArchive, byYear } = deriveQueries(query, counts, link);
     setAnsweredSql(rows, link);
     const filters = { archive: link.archive, year: byYear && link.year };
-    /** @param {import("./count-summary.js").Filters} change */
-    const applyFilter = (change) => {
-      typedValues = inputs.map((input) => input.value);
-      location.assign(formatLink({ ...link, ...change }));
-    };
+    const applyFilter = createFilterHandler(link);
     await panel.runQuery(rows, link, (runQuery, onRetry) =>
       Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]).then(
-        (answers) => createCountSummary(counts.noun, ...answers, filters, applyFilter, onRetry),
+        ([archive, year]) =>
+          createCountSummary(counts.noun, { archive, year }, filters, applyFilter, onRetry),
         (error) => createCountFailure(counts.noun, error, filters, applyFilter),
       ),
     );
   }
 
   async function loadSearches() {
-    searches = await session.client.listSearches();
-    if (searches.length === 0) {
-      element.replaceChildren(
-        createNote(
-          "This archive has saved no searches. Its administrator can add them under “searches” in peer.yaml. Until then, start from ",
-          createElement("a", { href: formatLink({ view: "tables" }) }, "its tables"),
-          ".",
-        ),
-      );
-    } else {
-      selector.replaceChildren(...searches.map((search) => new Option(search.title)));
-      element.replaceChildren(form, errorArea, panel.element);
-      showFields([]);
-      inputs[0]?.focus();
-    }
+    searches = [SEARCH_BOX, ...(await session.client.listSearches())];
+    selector.replaceChildren(...searches.map((search) => new Option(search.title || "Everything")));
+    selectorField.hidden = searches.length === 1;
+    element.replaceChildren(form, errorArea, panel.element);
+    showFields([]);
+    inputs[0].focus();
     return searches;
   }
 

@@ -27,6 +27,13 @@ public final class Keywords {
     return SUBSET_WORDS.contains(upperCaseWord) || UNSUPPORTED_WORDS.contains(upperCaseWord);
   }
 
+  /** Returns {@code name} as SQL, in double quotes if it needs them. */
+  public static String quoteName(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") && !isReserved(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"").replace('\r', ' ').replace('\n', ' ') + '"';
+  }
+
   /** Returns the keywords of the subset that differ from {@code word} by one edit, sorted. */
   static List<String> listSimilarKeywords(String word) {
     String upperCaseWord = word.toUpperCase(Locale.ROOT);

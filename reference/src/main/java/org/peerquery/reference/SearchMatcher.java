@@ -127,7 +127,7 @@ final class SearchMatcher {
   static long computeScore(Query query, Row row) {
     int levelColumn =
         query.columnNames().stream()
-            .map(name -> name.toLowerCase(Locale.ROOT))
+            .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("^kind$", "level"))
             .toList()
             .indexOf("level");
     int levelWeight =

@@ -40,7 +40,7 @@ final class RelevanceOrder {
         query.branches().stream().map(RelevanceOrder::listSearches).distinct().toList();
     levelColumn =
         IntStream.range(0, query.columnNames().size())
-            .filter(column -> query.columnNames().get(column).equalsIgnoreCase("level"))
+            .filter(column -> query.columnNames().get(column).matches("(?i)level|kind"))
             .findFirst()
             .orElse(-1);
   }

@@ -32,7 +32,8 @@ final class ConsoleRoutes {
 
   private ConsoleRoutes() {}
 
-  static void addRoutes(Routes routes, List<SavedSearch> searches) {
+  static void addRoutes(Routes routes, List<SavedSearch> searches, SearchBoxRequests searchBox) {
+    routes.addBlockingRoute("GET", "/v1/search-box", Access.QUERY, searchBox::encodeQueries);
     routes.addRoute(
         "GET",
         "/v1/searches",

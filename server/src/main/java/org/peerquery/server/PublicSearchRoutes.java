@@ -1,5 +1,7 @@
 package org.peerquery.server;
 
+import org.peerquery.searchbox.SearchBox;
+import java.util.Map;
 import static org.peerquery.server.JsonArrays.writeObjects;
 import static org.peerquery.server.JsonArrays.writeStrings;
 
@@ -17,7 +19,7 @@ import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
 
 /**
- * The endpoints that list and run the saved searches with {@code public: true}. A request supplies
+ * The endpoints that list and run the saved searches and the search box, if they have {@code public: true}. A request supplies
  * only the parameters' values: never the SQL, the timeout or the version.
  */
 final class PublicSearchRoutes {
@@ -28,20 +30,24 @@ final class PublicSearchRoutes {
   private final String peer;
   private final QueryService service;
   private final List<SavedSearch> searches;
+  private final SearchBoxRequests searchBox;
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_COUNT);
 
-  private PublicSearchRoutes(String peer, QueryService service, List<SavedSearch> allSearches) {
+  private PublicSearchRoutes(
+      String peer, QueryService service, List<SavedSearch> allSearches, SearchBoxRequests searchBox) {
     this.peer = peer;
     this.service = service;
+    this.searchBox = searchBox;
     searches =
         SavedSearch.disambiguateTitles(allSearches.stream().filter(SavedSearch::isPublic).toList());
   }
 
   static void addRoutes(
-      Routes routes, String peer, QueryService service, List<SavedSearch> allSearches) {
-    PublicSearchRoutes handlers = new PublicSearchRoutes(peer, service, allSearches);
+      Routes routes, String peer, QueryService service, List<SavedSearch> allSearches, SearchBoxRequests searchBox) {
+    PublicSearchRoutes handlers = new PublicSearchRoutes(peer, service, allSearches, searchBox);
     routes.addRoute("GET", "/v1/public/searches", Access.PUBLIC, call -> handlers.listSearches());
     routes.addRoute("GET", "/v1/public/answer", Access.PUBLIC, handlers::runSearch);
+    routes.addWorkerRoute("GET", "/v1/public/search-box", Access.PUBLIC, handlers::runSearchBox);
   }
 
   private CompletableFuture<ApiResponse> listSearches() {
@@ -49,7 +55,8 @@ final class PublicSearchRoutes {
         ApiResponse.ofFields(
             200,
             json -> {
-              json.writeStringField("peer", searches.isEmpty() ? null : peer);
+              json.writeStringField("peer", searches.isEmpty() && !searchBox.isPublic() ? null : peer);
+              json.writeBooleanField("search_box", searchBox.isPublic());
               writeObjects(
                   json,
                   "searches",
@@ -62,8 +69,38 @@ final class PublicSearchRoutes {
   }
 
   private CompletableFuture<ApiResponse> runSearch(ApiCall call) {
-    byte[] body =
-        encodeQuery(findSearch(call), call.uri().parameters().getOrDefault("param", List.of()));
+    SavedSearch search = findSearch(call);
+    List<String> values = call.uri().parameters().getOrDefault("param", List.of());
+    if (values.size() != search.parameterLabels().size()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_PARAMETER,
+          "the URL has %d values of 'param'; pass one for each of %s"
+              .formatted(values.size(), search.parameterLabels()));
+    }
+    return runQuery(call, search.sql(), values);
+  }
+
+  /** Runs the query that the parameter {@code query} names, or else lists the names. */
+  private CompletableFuture<ApiResponse> runSearchBox(ApiCall call) {
+    if (!searchBox.isPublic()) {
+      throw new PeerQueryException(ErrorCode.NOT_FOUND, "this archive's search box is not public");
+    }
+    Map<String, SearchBox.Statement> queries = searchBox.createQueries(call);
+    String name = call.getQueryParameter("query");
+    if (name == null) {
+      return CompletableFuture.completedFuture(
+          ApiResponse.ofFields(200, json -> writeStrings(json, "queries", List.copyOf(queries.keySet()))));
+    }
+    SearchBox.Statement query = queries.get(name);
+    if (query == null) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND, "parameter 'query' must be one of " + queries.keySet());
+    }
+    return runQuery(call, query.sql(), query.params());
+  }
+
+  private CompletableFuture<ApiResponse> runQuery(ApiCall call, String sql, List<String> values) {
+    byte[] body = encodeQuery(sql, values);
     if (!permits.tryAcquire()) {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED, MAX_ACTIVE_COUNT + " public searches are running; retry later");
@@ -85,17 +122,11 @@ final class PublicSearchRoutes {
                     "parameter 'search' is not the title of a public search; /v1/public/searches lists them"));
   }
 
-  private static byte[] encodeQuery(SavedSearch search, List<String> values) {
-    if (values.size() != search.parameterLabels().size()) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_PARAMETER,
-          "the URL has %d values of 'param'; pass one for each of %s"
-              .formatted(values.size(), search.parameterLabels()));
-    }
+  private static byte[] encodeQuery(String sql, List<String> values) {
     return ApiResponse.ofFields(
             200,
             json -> {
-              json.writeStringField("sql", search.sql());
+              json.writeStringField("sql", sql);
               writeStrings(json, "params", values);
               json.writeNumberField("timeout_ms", TIMEOUT_MILLIS);
               json.writeStringField("coverage", "compact");

@@ -1,5 +1,7 @@
 package org.peerquery.server;
 
+import org.peerquery.storage.config.SearchBoxSettings;
+import org.peerquery.model.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,7 +41,8 @@ class PublicSearchRoutesTest {
             new SavedSearch("Open", "SELECT a FROM t WHERE a = ?", List.of("Name"), true, null),
             new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null),
             new SavedSearch("Open", "SELECT c FROM t", List.of(), true, null),
-            new SavedSearch("Open (2)", "SELECT d FROM t", List.of(), true, null)));
+            new SavedSearch("Open (2)", "SELECT d FROM t", List.of(), true, null)),
+ new SearchBoxRequests(() -> new Layout(List.of()), SearchBoxSettings.DEFAULT));
   }
 
   @Test
@@ -51,6 +54,8 @@ class PublicSearchRoutesTest {
         .hasMessageContaining("not the title of a public search");
     assertThatThrownBy(() -> sendRequest(OPEN_SEARCH + "a&param=b").join())
         .hasMessageContaining("one for each of [Name]");
+    assertThatThrownBy(() -> sendRequest("/v1/public/search-box?query=rows&text=a").join())
+        .hasMessageContaining("not public");
     assertThat(requests).isEmpty();
   }
 

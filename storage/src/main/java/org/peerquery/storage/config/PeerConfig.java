@@ -29,7 +29,8 @@ public record PeerConfig(
     LoadLimit loadLimit,
     Publishing publishing,
     Volunteering volunteering,
-    List<SavedSearch> searches) {
+    List<SavedSearch> searches,
+ SearchBoxSettings searchBox) {
   public static final String FILE_NAME = "peer.yaml";
   public static final String DEFAULT_DATABASE = "catalog.db";
 
@@ -55,7 +56,7 @@ public record PeerConfig(
         LoadLimit.DEFAULT,
         Publishing.DEFAULT,
         Volunteering.NONE,
-        List.of());
+        List.of(), SearchBoxSettings.DEFAULT);
   }
 
   public boolean publishesSnapshots() {

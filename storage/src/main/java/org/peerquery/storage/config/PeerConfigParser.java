@@ -103,7 +103,7 @@ final class PeerConfigParser {
           "volunteer",
           "contact",
           "full_name",
-          "searches");
+          "searches", "search_box");
 
   private final Path file;
   private final Publishing publishingDefaults;
@@ -156,7 +156,7 @@ final class PeerConfigParser {
         parseLoadLimit(settings.get("load_limit")),
         parsePublishing(settings),
         parseVolunteering(settings),
-        readList(settings.get("searches"), this::parseSearch));
+        readList(settings.get("searches"), this::parseSearch), parseSearchBox(settings.get("search_box")));
   }
 
   private Declarations parseDeclarations(Map<String, Node> settings) {
@@ -459,6 +459,19 @@ final class PeerConfigParser {
 
   private static boolean isNone(Node node) {
     return node instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("none");
+  }
+
+  private SearchBoxSettings parseSearchBox(@Nullable Node node) {
+    if (node == null) {
+      return SearchBoxSettings.DEFAULT;
+    }
+    Map<String, Node> settings = readSettings(node, List.of("table", "columns", "where", "public"));
+    Node where = settings.get("where");
+    return new SearchBoxSettings(
+        readOptionalText(settings.get("table")),
+        readList(settings.get("columns"), this::readText),
+        where == null ? null : readSql(where),
+        readFlag(settings, "public"));
   }
 
   private PeerConfig.SavedSearch parseSearch(Node node) {

@@ -1,0 +1,117 @@
+/** The search box of the demo's members, in the console and on the public page. */
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import {
+  blockRequest,
+  downloadFile,
+  findButton,
+  launchBrowser,
+  openConsole,
+  readColumn,
+  saveScreenshot,
+  waitForText,
+} from "./browser.js";
+import { DemoNetwork } from "./demo-network.js";
+
+/** @import { Page } from "playwright-core" @import { TestContext } from "node:test" */
+
+const demo = new DemoNetwork();
+const browser = await launchBrowser();
+before(async () => {
+  await demo.startPeers();
+  await demo.executeSql(
+    "bonn",
+    `INSERT INTO document VALUES (3, 'On the brain', 1796, NULL), (4, 'On Sömmerring', 1797, NULL);
+     INSERT INTO creator VALUES (3, 'Sömmerring, Samuel'), (3, 'Kant, <b>I.</b>'), (4, 'Soemering, S.');`,
+  );
+});
+after(() => Promise.all([browser.close(), demo.stopPeers()]));
+
+/** @param {TestContext} context @param {string} name */
+function openMember(context, name) {
+  const { url, query_token } = demo.getPeer(name);
+  return openConsole(context, browser, url, query_token);
+}
+
+/** @param {Page} page @param {string} text */
+async function searchText(page, text) {
+  await page.getByLabel("Names or words").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** @param {Page} page @param {string} name */
+function waitForHeading(page, name) {
+  return page.getByRole("heading", { name, exact: true }).waitFor();
+}
+
+test("a member without set-up searches, and narrows by kind, year and archive", async (context) => {
+  const page = await openMember(context, "prague");
+  await searchText(page, "bohemian OR poem -minerals");
+  await waitForHeading(page, "2 records");
+  assert.ok(await page.getByLabel("Saved search").isHidden());
+  await saveScreenshot(page, "search-box");
+  await findButton(page, "báseň: 1 record").click();
+  await waitForHeading(page, "1 record of the kind “báseň”");
+  assert.deepEqual(await readColumn(page, 1), ["A poem, not a letter"]);
+  await findButton(page, "All kinds").click();
+  await findButton(page, "1822: 1 record").click();
+  await waitForHeading(page, "1 record of 1822");
+  await page.locator(".archive-list .bar").click();
+  await waitForText(page, /1 record of 1822 at /);
+  assert.deepEqual(await readColumn(page, 1), ["On Bohemian minerals"]);
+});
+
+/** @param {Page} page */
+async function pickSpelling(page) {
+  await searchText(page, "soemmerring~");
+  await waitForHeading(page, "2 records");
+  assert.deepEqual(await readColumn(page, 1), ["On Sömmerring", "On the brain"]);
+  assert.deepEqual(await page.locator(".choices bdi").allTextContents(), [
+    "Soemering, S.",
+    "Sömmerring, Samuel",
+  ]);
+  await page.getByLabel("Sömmerring, Samuel").check();
+  await findButton(page, "Show the records of the checked entries").click();
+  await waitForHeading(page, "1 record with “Sömmerring, Samuel”");
+  assert.deepEqual(await readColumn(page, 1), ["On the brain"]);
+  await page.reload();
+  assert.ok(await page.getByLabel("Sömmerring, Samuel").isChecked());
+  await findButton(page, "All matches").click();
+  await waitForHeading(page, "2 records");
+}
+
+test("the console ranks near spellings, and the user picks one", async (context) => {
+  await pickSpelling(await openMember(context, "bonn"));
+});
+
+test("the public page does the same, but only where peer.yaml opens it", async (context) => {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  await page.goto(`${demo.getPeer("bonn").url}/public`);
+  await pickSpelling(page);
+  await saveScreenshot(page, "public-search-box");
+  const { url } = demo.getPeer("prague");
+  await page.goto(`${url}/public`);
+  await waitForText(page, "no public searches");
+  assert.equal((await fetch(`${url}/v1/public/search-box?query=rows&text=poem`)).status, 404);
+});
+
+test("a record has one line, which is traced and downloaded as its rows", async (context) => {
+  const page = await openMember(context, "bonn");
+  await searchText(page, '"the brain"');
+  await waitForHeading(page, "1 record");
+  assert.deepEqual(await readColumn(page, 2), ["Kant, <b>I.</b>; Sömmerring, Samuel"]);
+  assert.equal((await downloadFile(page, "CSV")).text.match(/"On the brain"/g)?.length, 2);
+  await findButton(page, "Why this row?").click();
+  await page.locator(".trace table").first().waitFor();
+});
+
+test("the late queries of an earlier search do not replace a newer answer", async (context) => {
+  const page = await openMember(context, "bonn");
+  const release = await blockRequest(page, "**/v1/search-box?*", () => searchText(page, "goethe"));
+  await searchText(page, "brain");
+  await waitForHeading(page, "1 record");
+  await Promise.all([page.waitForResponse("**/v1/search-box?text=goethe"), release()]);
+  await downloadFile(page, "JSON");
+  assert.deepEqual(await readColumn(page, 1), ["On the brain"]);
+});
