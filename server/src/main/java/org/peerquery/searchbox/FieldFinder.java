@@ -55,7 +55,9 @@ record FieldFinder(List<JoinedTable> tables) {
         + (findKind().isPresent() ? 1 : 0)
         + (main.hasRole(RECORD) ? 2 : 0)
         + (main.table().linkTemplate() == null ? 0 : 4)
-        - (tables.stream().anyMatch(each -> each.route().equals("F") && each.hasRole(RECORD)) ? 4 : 0);
+        - (tables.stream().anyMatch(each -> each.route().equals("F") && each.hasRole(RECORD))
+            ? 4
+            : 0);
   }
 
   /** Lists the searched fields, the most relevant first. */
@@ -90,8 +92,7 @@ record FieldFinder(List<JoinedTable> tables) {
   Optional<Field> findKind() {
     return Stream.concat(
             streamTexts("", KIND::matchesName),
-            streamTexts("F", _ -> true)
-                .filter(field -> KIND.matchesName(field.table().keyName())))
+            streamTexts("F", _ -> true).filter(field -> KIND.matchesName(field.table().keyName())))
         .findFirst()
         .map(field -> field.withLabel("kind"));
   }
@@ -192,6 +193,7 @@ record FieldFinder(List<JoinedTable> tables) {
     return tables.stream()
         .filter(table -> table.route().equals(route))
         .flatMap(
-            table -> table.listTexts(nameTest).stream().map(column -> Field.ofColumn(table, column)));
+            table ->
+                table.listTexts(nameTest).stream().map(column -> Field.ofColumn(table, column)));
   }
 }

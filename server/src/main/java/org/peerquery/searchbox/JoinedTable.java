@@ -23,7 +23,12 @@ import org.peerquery.model.ValueType;
  * @param on the condition of the last join
  */
 record JoinedTable(
-    @Nullable JoinedTable parent, Table table, String alias, String route, String keyName, String on) {
+    @Nullable JoinedTable parent,
+    Table table,
+    String alias,
+    String route,
+    String keyName,
+    String on) {
   /** A lookup, a child, a lookup through a link table, and that lookup's child. */
   private static final Set<String> ROUTES = Set.of("F", "R", "RF", "RFR");
 
@@ -62,7 +67,8 @@ record JoinedTable(
             continue;
           }
           String keyName = layout.getColumn(reference.key).name();
-          String alias = step.equals("F") ? keyName.replaceFirst("(?i)(?<=.)_id$", "") : table.name();
+          String alias =
+              step.equals("F") ? keyName.replaceFirst("(?i)(?<=.)_id$", "") : table.name();
           while (!aliases.add(alias.toLowerCase(Locale.ROOT))) {
             alias += "_" + tables.size();
           }
@@ -109,7 +115,9 @@ record JoinedTable(
     joins.add(
         "LEFT JOIN %s%s ON %s"
             .formatted(
-                quoteName(table.name()), alias.equals(table.name()) ? "" : " " + quoteName(alias), on));
+                quoteName(table.name()),
+                alias.equals(table.name()) ? "" : " " + quoteName(alias),
+                on));
     return joins;
   }
 }

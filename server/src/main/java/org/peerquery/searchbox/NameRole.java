@@ -11,7 +11,8 @@ enum NameRole {
   TITLE("betreff caption heading intitule nazev subject titel title titolo titre titulo unittitle"),
   NOTE(
       "abstract anmerkung bemerkung beschreibung description inhalt note regest remark scope summary"),
-  SHELFMARK("call code cote identifier itemcallnumber reference shelfmark signatur signature unitid"),
+  SHELFMARK(
+      "call code cote identifier itemcallnumber reference shelfmark signatur signature unitid"),
   KIND("art druh form gattung genre itype kind level material typ type"),
   DATE("annee begin created date dated datierung datum issued jahr rok sent written year"),
   PERSON(

@@ -138,13 +138,16 @@ public final class SearchBox {
     Clause matches = picks == null ? createSearch(searched, request.text) : picks;
     String order =
         picks == null ? "ORDER BY RELEVANCE " : facets.containsKey("year") ? "ORDER BY 1 " : "";
-    queries.put("rows", createQuery(outputs, "", matches, request, "", order + "LIMIT " + MAX_ROW_COUNT));
+    queries.put(
+        "rows", createQuery(outputs, "", matches, request, "", order + "LIMIT " + MAX_ROW_COUNT));
     String count = ", COUNT(" + quoteName(main.alias()) + ".*) AS records";
     // A count ignores its own filter, so that the other values stay selectable.
     facets.forEach(
         (name, field) ->
             queries.put(
-                name, createQuery(List.of(field), count, matches, request, name, "GROUP BY 1 ORDER BY 1")));
+                name,
+                createQuery(
+                    List.of(field), count, matches, request, name, "GROUP BY 1 ORDER BY 1")));
     for (int index = 0; index < persons.size(); index++) {
       Person person = persons.get(index);
       List<Field> fields = new ArrayList<>(List.of(person.getName().withLabel("name")));
@@ -222,7 +225,9 @@ public final class SearchBox {
             .formatted(
                 String.join(
                     ", ",
-                    selected.stream().map(field -> field.sql() + " AS " + quoteName(field.label())).toList()),
+                    selected.stream()
+                        .map(field -> field.sql() + " AS " + quoteName(field.label()))
+                        .toList()),
                 aggregate,
                 String.join("\n", from),
                 String.join(" AND ", clauses.stream().map(Clause::sql).toList()),

@@ -1,17 +1,17 @@
 package org.peerquery.server;
 
-import org.peerquery.searchbox.SearchBox;
-import java.util.Map;
 import static org.peerquery.server.JsonArrays.writeObjects;
 import static org.peerquery.server.JsonArrays.writeStrings;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryService;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.searchbox.SearchBox;
 import org.peerquery.server.http.Access;
 import org.peerquery.server.http.ApiCall;
 import org.peerquery.server.http.ApiResponse;
@@ -19,8 +19,9 @@ import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
 
 /**
- * The endpoints that list and run the saved searches and the search box, if they have {@code public: true}. A request supplies
- * only the parameters' values: never the SQL, the timeout or the version.
+ * The endpoints that list and run the saved searches and the search box, if they have {@code
+ * public: true}. A request supplies only the parameters' values: never the SQL, the timeout or the
+ * version.
  */
 final class PublicSearchRoutes {
   static final int MAX_ACTIVE_COUNT = 32;
@@ -34,7 +35,10 @@ final class PublicSearchRoutes {
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_COUNT);
 
   private PublicSearchRoutes(
-      String peer, QueryService service, List<SavedSearch> allSearches, SearchBoxRequests searchBox) {
+      String peer,
+      QueryService service,
+      List<SavedSearch> allSearches,
+      SearchBoxRequests searchBox) {
     this.peer = peer;
     this.service = service;
     this.searchBox = searchBox;
@@ -43,7 +47,11 @@ final class PublicSearchRoutes {
   }
 
   static void addRoutes(
-      Routes routes, String peer, QueryService service, List<SavedSearch> allSearches, SearchBoxRequests searchBox) {
+      Routes routes,
+      String peer,
+      QueryService service,
+      List<SavedSearch> allSearches,
+      SearchBoxRequests searchBox) {
     PublicSearchRoutes handlers = new PublicSearchRoutes(peer, service, allSearches, searchBox);
     routes.addRoute("GET", "/v1/public/searches", Access.PUBLIC, call -> handlers.listSearches());
     routes.addRoute("GET", "/v1/public/answer", Access.PUBLIC, handlers::runSearch);
@@ -55,7 +63,8 @@ final class PublicSearchRoutes {
         ApiResponse.ofFields(
             200,
             json -> {
-              json.writeStringField("peer", searches.isEmpty() && !searchBox.isPublic() ? null : peer);
+              json.writeStringField(
+                  "peer", searches.isEmpty() && !searchBox.isPublic() ? null : peer);
               json.writeBooleanField("search_box", searchBox.isPublic());
               writeObjects(
                   json,
@@ -89,7 +98,8 @@ final class PublicSearchRoutes {
     String name = call.getQueryParameter("query");
     if (name == null) {
       return CompletableFuture.completedFuture(
-          ApiResponse.ofFields(200, json -> writeStrings(json, "queries", List.copyOf(queries.keySet()))));
+          ApiResponse.ofFields(
+              200, json -> writeStrings(json, "queries", List.copyOf(queries.keySet()))));
     }
     SearchBox.Statement query = queries.get(name);
     if (query == null) {

@@ -73,7 +73,8 @@ class SearchBoxTest {
                 .get("rows"))
         .satisfies(
             rows -> {
-              assertThat(rows.sql()).contains("SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?)");
+              assertThat(rows.sql())
+                  .contains("SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?)");
               assertThat(rows.params()).containsExactly("it's");
             });
   }
@@ -91,13 +92,15 @@ class SearchBoxTest {
         .allSatisfy(
             query ->
                 assertThat(query.sql())
-                    .contains("SEARCH((photo.motif, tag.word), ?) AND (photo.is_public OR FALSE\n)"));
+                    .contains(
+                        "SEARCH((photo.motif, tag.word), ?) AND (photo.is_public OR FALSE\n)"));
   }
 
   @Test
   void refusesAnUnknownColumn() {
     assertThatThrownBy(
-            () -> createQueries("CREATE TABLE t (a TEXT)", "tables: all\nsearch_box: {columns: [b]}"))
+            () ->
+                createQueries("CREATE TABLE t (a TEXT)", "tables: all\nsearch_box: {columns: [b]}"))
         .hasMessageContaining("'b' is no shared text column of [t]");
   }
 

@@ -1,7 +1,5 @@
 package org.peerquery.server;
 
-import org.peerquery.storage.config.SearchBoxSettings;
-import org.peerquery.model.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,11 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
+import org.peerquery.model.Layout;
 import org.peerquery.server.http.ApiResponse;
 import org.peerquery.server.http.AuthorizedRequest;
 import org.peerquery.server.http.Client;
 import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
+import org.peerquery.storage.config.SearchBoxSettings;
 
 class PublicSearchRoutesTest {
   private static final String OPEN_SEARCH = "/v1/public/answer?search=Open&param=";
@@ -42,7 +42,7 @@ class PublicSearchRoutesTest {
             new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null),
             new SavedSearch("Open", "SELECT c FROM t", List.of(), true, null),
             new SavedSearch("Open (2)", "SELECT d FROM t", List.of(), true, null)),
- new SearchBoxRequests(() -> new Layout(List.of()), SearchBoxSettings.DEFAULT));
+        new SearchBoxRequests(() -> new Layout(List.of()), SearchBoxSettings.DEFAULT));
   }
 
   @Test

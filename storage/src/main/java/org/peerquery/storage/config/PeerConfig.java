@@ -30,7 +30,7 @@ public record PeerConfig(
     Publishing publishing,
     Volunteering volunteering,
     List<SavedSearch> searches,
- SearchBoxSettings searchBox) {
+    SearchBoxSettings searchBox) {
   public static final String FILE_NAME = "peer.yaml";
   public static final String DEFAULT_DATABASE = "catalog.db";
 
@@ -56,7 +56,8 @@ public record PeerConfig(
         LoadLimit.DEFAULT,
         Publishing.DEFAULT,
         Volunteering.NONE,
-        List.of(), SearchBoxSettings.DEFAULT);
+        List.of(),
+        SearchBoxSettings.DEFAULT);
   }
 
   public boolean publishesSnapshots() {

@@ -103,7 +103,8 @@ final class PeerConfigParser {
           "volunteer",
           "contact",
           "full_name",
-          "searches", "search_box");
+          "searches",
+          "search_box");
 
   private final Path file;
   private final Publishing publishingDefaults;
@@ -156,7 +157,8 @@ final class PeerConfigParser {
         parseLoadLimit(settings.get("load_limit")),
         parsePublishing(settings),
         parseVolunteering(settings),
-        readList(settings.get("searches"), this::parseSearch), parseSearchBox(settings.get("search_box")));
+        readList(settings.get("searches"), this::parseSearch),
+        parseSearchBox(settings.get("search_box")));
   }
 
   private Declarations parseDeclarations(Map<String, Node> settings) {

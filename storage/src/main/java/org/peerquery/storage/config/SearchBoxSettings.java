@@ -12,5 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record SearchBoxSettings(
     @Nullable String table, List<String> columns, @Nullable String where, boolean isPublic) {
-  public static final SearchBoxSettings DEFAULT = new SearchBoxSettings(null, List.of(), null, false);
+  public static final SearchBoxSettings DEFAULT =
+      new SearchBoxSettings(null, List.of(), null, false);
 }
