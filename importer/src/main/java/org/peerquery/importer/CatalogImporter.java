@@ -47,27 +47,30 @@ public final class CatalogImporter {
       String.valueOf(CatalogImporter.class.getPackage().getImplementationVersion());
 
   private final CatalogFile catalog;
+  private final boolean isLive;
   private final DoubleConsumer progress;
   private final ImportNotes notes = new ImportNotes();
 
-  private CatalogImporter(CatalogFile catalog, DoubleConsumer progress) {
+  private CatalogImporter(CatalogFile catalog, boolean isLive, DoubleConsumer progress) {
+    this.isLive = isLive;
     this.catalog = catalog;
     this.progress = progress;
   }
 
   /**
    * Creates {@code database}, and never replaces one. Paths are relative to the working directory.
-   * {@code progress} receives the finished share of the work.
+   * {@code isLive} says whether queries will read it. {@code progress} receives the finished share
+   * of the work.
    */
-  public static ImportReport createCatalog(Path database, Source source, DoubleConsumer progress)
-      throws IOException {
+  public static ImportReport createCatalog(
+      Path database, Source source, boolean isLive, DoubleConsumer progress) throws IOException {
     if (Files.exists(database)) {
       throw new PeerQueryException(
           ErrorCode.NAME_TAKEN,
           database
               + " already exists. To update it, list the files under `source` in peer.yaml and name only the directory. Or import into another directory, then move the new file over it.");
     }
-    return importSource(database, source, Path.of(""), progress).orElseThrow();
+    return importSource(database, source, Path.of(""), isLive, progress).orElseThrow();
   }
 
   /**
@@ -82,17 +85,21 @@ public final class CatalogImporter {
           config.file() + " has no `source`. Add one, or name the files to import.");
     }
     return importSource(
-        Catalog.resolveFile(config), source, config.file().resolveSibling(""), progress);
+        Catalog.resolveFile(config),
+        source,
+        config.file().resolveSibling(""),
+        !config.publishesSnapshots(),
+        progress);
   }
 
   private static Optional<ImportReport> importSource(
-      Path database, Source source, Path baseDirectory, DoubleConsumer progress)
+      Path database, Source source, Path baseDirectory, boolean isLive, DoubleConsumer progress)
       throws IOException {
     try (CatalogFile catalog = new CatalogFile(database)) {
       if (Files.exists(database)) {
         catalog.readCatalog();
       }
-      CatalogImporter importer = new CatalogImporter(catalog, progress);
+      CatalogImporter importer = new CatalogImporter(catalog, isLive, progress);
       Optional<ImportReport> report =
           switch (source) {
             case Source.Files files -> importer.importFiles(files, baseDirectory);
@@ -110,7 +117,8 @@ public final class CatalogImporter {
       throws IOException, SQLException {
     List<Path> files = SourceFiles.listFiles(baseDirectory, source.patterns());
     long hash = SourceFiles.hashFiles(files);
-    String description = RELEASE + " " + source.options().listSettings() + " " + hash;
+    String description =
+        RELEASE + " " + source.options().listSettings() + " " + isLive + " " + hash;
     if (description.equals(catalog.getState().getProperty(SOURCE_KEY))) {
       return Optional.empty();
     }
@@ -130,7 +138,7 @@ public final class CatalogImporter {
         metadata.importFile(file, bytes -> progress.accept((startBytes + bytes) / totalBytes));
         finishedBytes += (double) Files.size(file);
       }
-      Map<String, Long> rowCounts = metadata.finishTables();
+      Map<String, Long> rowCounts = metadata.finishTables(isLive);
       List<ImportedTable> tables =
           new SpreadsheetImporter(
                   source.options(),
@@ -187,7 +195,7 @@ public final class CatalogImporter {
                 isIncremental
                     ? LocalDate.parse(state.getProperty(HARVEST_DAY_KEY)).minusDays(1)
                     : null);
-        Map<String, Long> rowCounts = metadata.finishTables();
+        Map<String, Long> rowCounts = metadata.finishTables(isLive);
         if (!isIncremental) {
           state.clear();
           state.setProperty(SOURCE_KEY, description);

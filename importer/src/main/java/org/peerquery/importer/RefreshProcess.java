@@ -22,7 +22,8 @@ import org.peerquery.storage.config.PeerConfig;
 public final class RefreshProcess {
   private static final List<String> JVM_OPTIONS =
       List.of(
-          "-Xmx256m",
+          "-Xmn32m",
+          "-Xmx512m",
           "-XX:+UseSerialGC",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",

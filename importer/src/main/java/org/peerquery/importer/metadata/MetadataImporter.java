@@ -61,11 +61,13 @@ public final class MetadataImporter {
     }
   }
 
-  /** Builds the remaining indexes, and returns the number of rows by table. */
-  public Map<String, Long> finishTables() throws SQLException {
+  /** Returns the number of rows by table. A snapshot has its own indexes, and needs none here. */
+  public Map<String, Long> finishTables(boolean createsIndexes) throws SQLException {
     Map<String, Long> rowCounts = new LinkedHashMap<>();
     for (Map.Entry<RecordTable, RecordWriter> entry : writers.entrySet()) {
-      entry.getValue().createIndexes();
+      if (createsIndexes) {
+        entry.getValue().createIndexes();
+      }
       for (String table : entry.getKey().listTables()) {
         rowCounts.put(table, entry.getValue().countRows(table));
       }

@@ -87,19 +87,25 @@ public enum RecordTable {
     return Stream.concat(
             Stream.of(mainTable),
             listHeadingTables().stream()
-                .flatMap(
+                .map(
                     table ->
-                        Stream.of(
-                            "CREATE TABLE IF NOT EXISTS %s (%s TEXT NOT NULL REFERENCES %s (id), role TEXT, name TEXT, authority TEXT)"
-                                .formatted(table, getReferenceName(), getName()),
-                            formatIndex(table, getReferenceName()))))
+                        "CREATE TABLE IF NOT EXISTS %s (%s TEXT NOT NULL REFERENCES %s (id), role TEXT, name TEXT, authority TEXT)"
+                            .formatted(table, getReferenceName(), getName())))
         .toList();
   }
 
-  /** Lists the indexes that only a live member's queries need. */
-  List<String> listIndexStatements() {
+  /** Lists the indexes that find the headings of a record. */
+  List<String> listReferenceIndexStatements() {
+    return listHeadingTables().stream()
+        .map(table -> formatIndex(table, getReferenceName()))
+        .toList();
+  }
+
+  /** Lists the indexes that find records by their values. */
+  List<String> listValueIndexStatements() {
     return Stream.concat(
-            Stream.of("parent_id", "identifier").map(column -> formatIndex(getName(), column)),
+            Stream.of("parent_id", "identifier", "title")
+                .map(column -> formatIndex(getName(), column)),
             listHeadingTables().stream()
                 .flatMap(
                     table ->

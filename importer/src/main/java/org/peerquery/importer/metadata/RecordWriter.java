@@ -24,7 +24,9 @@ final class RecordWriter {
   private final PreparedStatement repetitionUpdate;
   private final Map<HeadingKind, PreparedStatement> headingInserts =
       new EnumMap<>(HeadingKind.class);
-  private final List<PreparedStatement> deletes = new ArrayList<>();
+  private final PreparedStatement recordDelete;
+  private final List<PreparedStatement> headingDeletes = new ArrayList<>();
+  private boolean hasReferenceIndexes;
 
   /** Creates the tables that are missing. */
   RecordWriter(Connection connection, RecordTable table, ImportNotes notes) throws SQLException {
@@ -46,12 +48,12 @@ final class RecordWriter {
                 .formatted(
                     table.getName(),
                     ", ?".repeat(RecordTable.LEADING_COLUMN_COUNT + Field.values().length - 1)));
-    deletes.add(connection.prepareStatement("DELETE FROM " + table.getName() + " WHERE id = ?"));
+    recordDelete = connection.prepareStatement("DELETE FROM " + table.getName() + " WHERE id = ?");
     for (HeadingKind kind : HeadingKind.values()) {
       String name = table.getHeadingTable(kind);
       headingInserts.put(
           kind, connection.prepareStatement("INSERT INTO " + name + " VALUES (?, ?, ?, ?)"));
-      deletes.add(
+      headingDeletes.add(
           connection.prepareStatement(
               "DELETE FROM %s WHERE %s = ?".formatted(name, table.getReferenceName())));
     }
@@ -83,14 +85,28 @@ final class RecordWriter {
   }
 
   void deleteRecord(String id) throws SQLException {
-    for (PreparedStatement delete : deletes) {
+    recordDelete.setString(1, id);
+    if (recordDelete.executeUpdate() == 0) {
+      return;
+    }
+    createReferenceIndexes();
+    for (PreparedStatement delete : headingDeletes) {
       delete.setString(1, id);
       delete.executeUpdate();
     }
   }
 
   void createIndexes() throws SQLException {
-    executeAll(table.listIndexStatements());
+    createReferenceIndexes();
+    executeAll(table.listValueIndexStatements());
+  }
+
+  /** Most imports delete nothing, and are faster without these. */
+  private void createReferenceIndexes() throws SQLException {
+    if (!hasReferenceIndexes) {
+      executeAll(table.listReferenceIndexStatements());
+      hasReferenceIndexes = true;
+    }
   }
 
   long countRows(String tableName) throws SQLException {
