@@ -55,6 +55,11 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
     return new Domain(false, VALUES.intervals, List.of(pattern));
   }
 
+  /** Returns the texts that have {@code word}. */
+  public static Domain ofWord(WordPattern.Word word) {
+    return ofPattern(new WordPattern(List.of(word), /* negated= */ false));
+  }
+
   /** Lists the {@code LIKE} patterns that are not negated. */
   public List<LikePattern> listRequiredLikes() {
     return listRequiredPatterns(LikePattern.class);
@@ -68,6 +73,17 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
       case 1 -> required.getFirst().words();
       default -> required.stream().flatMap(pattern -> pattern.words().stream()).toList();
     };
+  }
+
+  /** Like {@link #listRequiredWords}, but lists the words of the only text if there is one. */
+  public List<WordPattern.Word> listImpliedWords() {
+    if (intervals.size() != 1
+        || !intervals.getFirst().isPoint()
+        || !(intervals.getFirst().low() instanceof String text)) {
+      return listRequiredWords();
+    }
+    WordPattern pattern = WordPattern.parsePattern(text, /* negated= */ false);
+    return pattern.matches(text) ? pattern.words() : List.of();
   }
 
   public boolean hasPeriodPattern() {

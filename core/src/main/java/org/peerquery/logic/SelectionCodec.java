@@ -5,9 +5,11 @@ import static org.peerquery.wire.Messages.checkUnsigned;
 import static org.peerquery.wire.Messages.convertAll;
 import static org.peerquery.wire.Messages.parseMessage;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.peerquery.model.Aggregation;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
@@ -94,9 +96,19 @@ public final class SelectionCodec {
   }
 
   public static SubqueryResult decodeResult(byte[] payload) {
+    return decodeResult(payload, PackedValues::unpackRows);
+  }
+
+  /** Decodes the rows, if there are any, on their first use. That can throw. */
+  public static SubqueryResult decodeResultLazily(byte[] payload) {
+    return decodeResult(payload, PackedValues::unpackRowsLazily);
+  }
+
+  private static SubqueryResult decodeResult(
+      byte[] payload, Function<ByteString, List<Row>> rowDecoder) {
     var result = parseMessage(SubqueryProto.Result.parser(), payload);
     return new SubqueryResult(
-        result.getRows().isEmpty() ? List.of() : PackedValues.unpackRows(result.getRows()),
+        result.getRows().isEmpty() ? List.of() : rowDecoder.apply(result.getRows()),
         result.getHasMore(),
         result.getFailure() == SubqueryProto.Result.Failure.NO_FAILURE
             ? null

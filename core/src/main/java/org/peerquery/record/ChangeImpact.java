@@ -60,10 +60,10 @@ public final class ChangeImpact {
   /**
    * Returns false only if {@code records} serve the later state too.
    *
-   * @param fetchKey the {@linkplain RecordFetch#getKey key} of the fetch that returned them
+   * @param fetchKey the key of the fetch that returned them
    */
-  public boolean mayChangeRecords(Object fetchKey, RecordSet records) {
-    Locator locator = (Locator) fetchKey;
+  public boolean mayChangeRecords(FetchKey fetchKey, RecordSet records) {
+    Locator locator = fetchKey.decodeLocator();
     return mayLoseRow(records)
         || mayGainJoinedRow(locator.structure().anchor(), records)
         || mayGainAnchorRow(locator);

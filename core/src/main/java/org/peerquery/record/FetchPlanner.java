@@ -17,6 +17,7 @@ import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.logic.WordDisjunction;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -44,11 +45,15 @@ final class FetchPlanner {
    *
    * @param conditions null if no tuple passes
    * @param conversions the filters on converted cells of one row, before their inversion
+   * @param alternatives one of which holds, unless there are none
    */
   private record Screening(
-      int filterCount, @Nullable List<Condition> conditions, List<Condition> conversions) {}
+      int filterCount,
+      @Nullable List<Condition> conditions,
+      List<Condition> conversions,
+      List<Condition> alternatives) {}
 
-  private static final Screening UNFILTERED = new Screening(0, List.of(), List.of());
+  private static final Screening UNFILTERED = new Screening(0, List.of(), List.of(), List.of());
   private static final Comparator<Condition> CONDITION_ORDER =
       Comparator.<Condition>comparingInt(condition -> condition.source().path().getId())
           .thenComparingInt(condition -> condition.source().column());
@@ -60,8 +65,8 @@ final class FetchPlanner {
   private final @Nullable Screening[] screenings;
   private final List<RecordFetch> fetches = new ArrayList<>(1);
 
-  /** A null value stands for features whose filters no record passes. */
-  private final Map<List<Integer>, @Nullable RecordFetch> fetchesByFeatures = new HashMap<>();
+  /** An empty list stands for features whose filters no record passes. */
+  private final Map<List<Integer>, List<RecordFetch>> fetchesByFeatures = new HashMap<>();
 
   FetchPlanner(
       RecordSchema schema,
@@ -82,19 +87,34 @@ final class FetchPlanner {
       if (filteredFeatures == null) {
         continue;
       }
-      if (!fetchesByFeatures.containsKey(filteredFeatures)) {
-        List<Condition> conditions = listConditions(filteredFeatures);
-        if (conditions != null && conditions.isEmpty()) {
-          return null;
-        }
-        fetchesByFeatures.put(filteredFeatures, conditions == null ? null : findFetch(conditions));
+      List<RecordFetch> goalFetches =
+          fetchesByFeatures.computeIfAbsent(filteredFeatures, this::findFetches);
+      if (goalFetches == null) {
+        return null;
       }
-      RecordFetch fetch = fetchesByFeatures.get(filteredFeatures);
-      if (fetch != null) {
+      for (RecordFetch fetch : goalFetches) {
         fetch.addGoal(goal, features);
       }
     }
     return fetches;
+  }
+
+  /** Returns null if the filters of {@code filteredFeatures} do not narrow the anchor rows. */
+  private @Nullable List<RecordFetch> findFetches(List<Integer> filteredFeatures) {
+    List<Condition> conditions = listConditions(filteredFeatures);
+    if (conditions == null) {
+      return List.of();
+    }
+    for (int feature : filteredFeatures) {
+      List<Condition> alternatives = getScreening(feature).alternatives();
+      if (!alternatives.isEmpty() && conditions.stream().noneMatch(Condition::isSelective)) {
+        return alternatives.stream()
+            .map(condition -> findFetch(new ArrayList<>(List.of(condition))))
+            .distinct()
+            .toList();
+      }
+    }
+    return conditions.isEmpty() ? null : List.of(findFetch(conditions));
   }
 
   /** Returns null if {@code goal} has no row that passes the filters. */
@@ -107,7 +127,7 @@ final class FetchPlanner {
         return null;
       }
       filterCount += screening.filterCount();
-      if (!screening.conditions().isEmpty()) {
+      if (!screening.conditions().isEmpty() || !screening.alternatives().isEmpty()) {
         filtered.add(feature);
       }
     }
@@ -215,12 +235,13 @@ final class FetchPlanner {
     int filterCount = 0;
     List<Condition> conditions = new ArrayList<>(0);
     List<Condition> conversions = new ArrayList<>(0);
+    List<Condition> alternatives = new ArrayList<>(0);
     for (RecordFeature.Cell cell : features.get(feature).cells()) {
       for (Selection.Filter filter : filters) {
         if (filter.column() == cell.column()) {
           filterCount++;
-          if (!addConditions(feature, cell, filter.domain(), conditions)) {
-            return new Screening(filterCount, null, List.of());
+          if (!addConditions(feature, cell, filter.domain(), conditions, alternatives)) {
+            return new Screening(filterCount, null, List.of(), List.of());
           }
           // The joint inversion is not memoized, so a list of values takes no part in it.
           Term term = cell.conversion().term();
@@ -233,12 +254,18 @@ final class FetchPlanner {
         }
       }
     }
-    return filterCount == 0 ? UNFILTERED : new Screening(filterCount, conditions, conversions);
+    return filterCount == 0
+        ? UNFILTERED
+        : new Screening(filterCount, conditions, conversions, alternatives);
   }
 
   /** Returns false if no value of {@code cell} lies in {@code domain}. */
   private boolean addConditions(
-      int feature, RecordFeature.Cell cell, Domain domain, List<Condition> conditions) {
+      int feature,
+      RecordFeature.Cell cell,
+      Domain domain,
+      List<Condition> conditions,
+      List<Condition> alternatives) {
     RecordFactor factor = features.get(feature).factor();
     Term term = cell.conversion().term();
     Preimages preimages = test.findPreimages(term, cell.slots().length, domain);
@@ -275,9 +302,55 @@ final class FetchPlanner {
       }
     }
     if (conditions.size() == previousCount) {
-      addConvertedCondition(feature, cell, domain, conditions);
+      addWordConditions(feature, cell, domain, preimages.words(), conditions, alternatives);
     }
     return true;
+  }
+
+  /**
+   * Locates a converted text by the words of the stored columns, which an index finds and which
+   * other conversions share.
+   */
+  private void addWordConditions(
+      int feature,
+      RecordFeature.Cell cell,
+      Domain domain,
+      @Nullable WordDisjunction words,
+      List<Condition> conditions,
+      List<Condition> alternatives) {
+    List<List<Condition>> choices =
+        words == null ? List.of() : listWordChoices(feature, cell, words);
+    if (!choices.isEmpty() && choices.stream().allMatch(choice -> choice.size() == 1)) {
+      choices.forEach(conditions::addAll);
+      return;
+    }
+    int previousCount = conditions.size();
+    addConvertedCondition(feature, cell, domain, conditions);
+    if (conditions.size() == previousCount && !choices.isEmpty() && alternatives.isEmpty()) {
+      alternatives.addAll(choices.getFirst());
+    }
+  }
+
+  /** Lists for each word the columns that may have it, or nothing if a column is unknown. */
+  private List<List<Condition>> listWordChoices(
+      int feature, RecordFeature.Cell cell, WordDisjunction words) {
+    RecordFactor factor = features.get(feature).factor();
+    List<List<Condition>> choices = new ArrayList<>();
+    for (Domain word : words.wordDomains()) {
+      List<Condition> choice = new ArrayList<>(2);
+      for (int argument : words.variables()) {
+        RecordFactor.SlotSource source = factor.findSlotSource(cell.slots()[argument]);
+        if (source == null) {
+          return List.of();
+        }
+        if (!test.excludesDomain(source.path().getTableIndex(), source.column(), word)) {
+          choice.add(
+              new Condition(feature, source, new Term.Variable(source.column()), word, true));
+        }
+      }
+      choices.add(choice);
+    }
+    return choices;
   }
 
   /** Lets the member test the converted value, if all its arguments are cells of one row. */

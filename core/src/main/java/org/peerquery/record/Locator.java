@@ -1,7 +1,9 @@
 package org.peerquery.record;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 
 /**
@@ -11,6 +13,15 @@ import org.peerquery.logic.Term;
  * @param domains one for each term of the branches, in their order
  */
 record Locator(Structure structure, List<Domain> domains) {
+  /** Returns a filter on the value of each term, which is that column of a fetch's result. */
+  List<Selection.Filter> listFilters() {
+    List<Selection.Filter> filters = new ArrayList<>(domains.size());
+    for (Domain domain : domains) {
+      filters.add(new Selection.Filter(filters.size(), domain));
+    }
+    return filters;
+  }
+
   /** A locator without its values. Each branch needs one row that passes all its terms. */
   record Structure(JoinPath anchor, List<Branch> branches) {}
 

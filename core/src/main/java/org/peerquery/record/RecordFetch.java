@@ -1,13 +1,21 @@
 package org.peerquery.record;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.Selection;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Term;
 
 /** The records that some goals of a {@link RecordPlan} need for one request. */
 public final class RecordFetch {
+  /** Tests the values of a column in the rows that a join reaches. */
+  public interface SemiJoinTest {
+    /** {@code semiJoin} is a serialized {@code SummaryProto.SemiJoin}. */
+    boolean excludesDomain(int tableIndex, int column, ByteString semiJoin, Domain domain);
+  }
+
   private final RecordSchema schema;
   private final Locator locator;
   private final BitSet neededShape = new BitSet();
@@ -34,9 +42,34 @@ public final class RecordFetch {
     return goals;
   }
 
-  /** Returns an object that is equal for fetches of the same anchor rows in one layout. */
-  public Object getKey() {
-    return locator;
+  public FetchKey createKey() {
+    return FetchKey.encodeLocator(locator);
+  }
+
+  /**
+   * Returns true only if {@code test} shows that the fetch is empty.
+   *
+   * @param inverter only memoizes the preimages of values
+   */
+  public boolean isExcludedBy(OutputSources.SourceTest inverter, SemiJoinTest test) {
+    int domainIndex = 0;
+    for (Locator.Branch branch : locator.structure().branches()) {
+      JoinPath path = branch.path();
+      int columnCount = schema.getColumnCount(path.getTableIndex());
+      for (Term term : branch.terms()) {
+        if (!path.getJoins().isEmpty()
+            && inverter
+                .findPreimages(term, columnCount, locator.domains().get(domainIndex))
+                .isExcludedBy(
+                    (column, domain) ->
+                        test.excludesDomain(
+                            path.getTableIndex(), column, path.getSemiJoin(column), domain))) {
+          return true;
+        }
+        domainIndex++;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code records}, fetched for an equal key, have all that the goals read. */
@@ -45,10 +78,7 @@ public final class RecordFetch {
   }
 
   public RecordRequest createRequest() {
-    List<Selection.Filter> filters = new ArrayList<>();
-    for (Domain domain : locator.domains()) {
-      filters.add(new Selection.Filter(filters.size(), domain));
-    }
-    return new RecordRequest(schema.createQuery(locator.structure(), neededShape), filters);
+    return new RecordRequest(
+        schema.createQuery(locator.structure(), neededShape), locator.listFilters());
   }
 }

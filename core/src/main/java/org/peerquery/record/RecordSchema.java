@@ -59,12 +59,21 @@ public final class RecordSchema {
   }
 
   synchronized JoinPath internPath(JoinPath.Step step) {
-    return pathsByStep.computeIfAbsent(
-        step,
-        _ -> {
-          paths.add(new JoinPath(this, getFirstPathId() + paths.size(), step));
-          return paths.getLast();
-        });
+    JoinPath path = pathsByStep.get(step);
+    if (path == null) {
+      JoinPath parent = step.parent();
+      var untested =
+          new JoinPath.Step(
+              parent == null ? null : parent.getUntestedPath(),
+              step.tableIndex(),
+              step.equalities(),
+              Map.of());
+      JoinPath untestedPath = untested.equals(step) ? null : internPath(untested);
+      path = new JoinPath(this, getFirstPathId() + paths.size(), step, untestedPath);
+      paths.add(path);
+      pathsByStep.put(step, path);
+    }
+    return path;
   }
 
   /** Returns the query for the records of {@code locator}, with at least {@code neededShape}. */

@@ -3,11 +3,8 @@ package org.peerquery.record;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
 
@@ -16,66 +13,29 @@ import org.peerquery.model.Row;
  * shape is NULL. Thread-safe.
  */
 public final class RecordSet {
-  private static final int BASE_BYTES = 96;
-  private static final int TABLE_BYTES = 48;
-
-  /** A table with more rows gets a hash index for each column that a join reads. */
-  private static final int MAX_SCANNED_ROW_COUNT = 12;
-
-  private static final int INDEX_BYTES_PER_ROW = 80;
-
-  private static final class TableRows {
-    final int tableIndex;
-    final List<Row> rows;
-    final @Nullable Map<Integer, Map<Object, List<Row>>> indexes;
-
-    TableRows(int tableIndex, Collection<Row> rows) {
-      this.tableIndex = tableIndex;
-      this.rows = List.copyOf(rows);
-      indexes = rows.size() > MAX_SCANNED_ROW_COUNT ? new ConcurrentHashMap<>(2) : null;
-    }
-
-    Map<Object, List<Row>> buildIndex(int column) {
-      Map<Object, List<Row>> index = new HashMap<>();
-      for (Row row : rows) {
-        Object key = row.get(column);
-        if (key != null) {
-          index.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
-        }
-      }
-      return index;
-    }
-  }
+  public static final RecordSet EMPTY = new RecordSet(new BitSet(), List.of());
 
   private final BitSet shape;
-  private final TableRows[] tables;
+  private final List<TableRows> tables;
 
-  RecordSet(BitSet shape, Map<Integer, ? extends Collection<Row>> rowsByTable) {
+  RecordSet(BitSet shape, List<TableRows> tables) {
     this.shape = shape;
-    tables =
-        rowsByTable.entrySet().stream()
-            .map(entry -> new TableRows(entry.getKey(), entry.getValue()))
-            .toArray(TableRows[]::new);
+    this.tables = tables;
   }
 
-  /** Estimates the heap use, given that of a row. */
-  public long estimateBytes(ToLongFunction<Row> rowBytes) {
-    long bytes = BASE_BYTES;
-    for (TableRows table : tables) {
-      bytes +=
-          TABLE_BYTES
-              + (table.indexes == null ? 0L : INDEX_BYTES_PER_ROW * (long) table.rows.size());
-      for (Row row : table.rows) {
-        bytes += rowBytes.applyAsLong(row);
-      }
-    }
-    return bytes;
+  RecordSet(BitSet shape, Map<Integer, ? extends Collection<Row>> rowsByTable) {
+    this(shape, new ArrayList<>(rowsByTable.size()));
+    rowsByTable.forEach((tableIndex, rows) -> tables.add(TableRows.ofRows(tableIndex, rows)));
+  }
+
+  List<TableRows> getTables() {
+    return tables;
   }
 
   /** A locator without an anchor row has no record in any shape. */
   boolean includesShape(BitSet needed) {
     for (int id = needed.nextSetBit(0);
-        id >= 0 && tables.length > 0;
+        id >= 0 && !tables.isEmpty();
         id = needed.nextSetBit(id + 1)) {
       if (!shape.get(id)) {
         return false;
@@ -91,25 +51,19 @@ public final class RecordSet {
 
   List<Row> getRows(int tableIndex) {
     TableRows table = findTable(tableIndex);
-    return table == null ? List.of() : table.rows;
+    return table == null ? List.of() : table.getRows();
   }
 
   /** Returns at least the rows that have {@code key} in {@code column}. */
   List<Row> findCandidateRows(int tableIndex, int column, Object key) {
     TableRows table = findTable(tableIndex);
-    if (table == null || table.indexes == null) {
-      return table == null ? List.of() : table.rows;
-    }
-    Map<Object, List<Row>> index = table.indexes.get(column);
-    if (index == null) {
-      index = table.indexes.computeIfAbsent(column, table::buildIndex);
-    }
-    return index.getOrDefault(key, List.of());
+    return table == null ? List.of() : table.findCandidateRows(column, key);
   }
 
   private @Nullable TableRows findTable(int tableIndex) {
-    for (TableRows table : tables) {
-      if (table.tableIndex == tableIndex) {
+    for (int index = 0; index < tables.size(); index++) {
+      TableRows table = tables.get(index);
+      if (table.getTableIndex() == tableIndex) {
         return table;
       }
     }

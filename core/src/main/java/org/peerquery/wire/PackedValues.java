@@ -2,6 +2,7 @@ package org.peerquery.wire;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
@@ -70,6 +71,35 @@ public final class PackedValues {
     } catch (IOException e) {
       throw createError(e);
     }
+  }
+
+  /** Returns a list that is not thread-safe. Only {@link List#isEmpty} decodes nothing. */
+  public static List<Row> unpackRowsLazily(ByteString packed) {
+    return new AbstractList<>() {
+      private @Nullable List<Row> rows;
+
+      @Override
+      public Row get(int index) {
+        return getRows().get(index);
+      }
+
+      @Override
+      public int size() {
+        return getRows().size();
+      }
+
+      @Override
+      public boolean isEmpty() {
+        return packed.size() == 1 && packed.byteAt(0) == 0;
+      }
+
+      private List<Row> getRows() {
+        if (rows == null) {
+          rows = unpackRows(packed);
+        }
+        return rows;
+      }
+    };
   }
 
   private static PeerQueryException createError(IOException cause) {

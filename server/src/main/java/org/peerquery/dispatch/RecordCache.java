@@ -1,24 +1,26 @@
 package org.peerquery.dispatch;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Scheduler;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.record.FetchKey;
+import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordSet;
-import org.peerquery.storage.operator.MemoryEstimates;
+import org.peerquery.record.RecordStore;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
 
@@ -30,10 +32,11 @@ final class RecordCache {
   /** Bounds how long an idle coordinator holds rows that a live member has deleted. */
   private static final Duration MAX_IDLE_DURATION = Duration.ofMinutes(10);
 
-  private static final int ENTRY_OVERHEAD_BYTES = 400;
+  /** Rows are shared within a segment, and a segment is evicted as a whole. */
+  private static final long MAX_SEGMENT_BYTES = 16 << 20;
 
-  /** A key holds the values of a selection as objects. */
-  private static final int KEY_BYTES_PER_ENCODED_BYTE = 6;
+  /** Eviction keeps this fraction of the budget free, for the outcomes that arrive meanwhile. */
+  private static final int RESERVE_DIVISOR = 16;
 
   /** One committed state of a member, compared by identity. */
   static final class State {
@@ -45,35 +48,18 @@ final class RecordCache {
     /** An upgrade of one keeps the id too, and can correct how rows are read. */
     private final List<Member> replicas;
 
-    private final Set<RecordKey> keys = ConcurrentHashMap.newKeySet();
-    private volatile boolean isDropped;
+    private final RecordStore store;
+    private volatile long lastUseNanos = System.nanoTime();
 
-    private State(long id, long manifestRevision, List<Member> replicas) {
+    private State(long id, long manifestRevision, List<Member> replicas, RecordStore store) {
       this.id = id;
       this.manifestRevision = manifestRevision;
       this.replicas = replicas;
+      this.store = store;
     }
   }
 
-  record RecordKey(State state, Object fetchKey) {}
-
-  /**
-   * The outcome of one fetch.
-   *
-   * @param records null if the member could not supply them
-   * @param exceededRowLimit the highest row limit with which a fetch has failed, or 0
-   * @param selectionBytes the encoded size of the fetch's selection
-   */
-  record FetchOutcome(@Nullable RecordSet records, int exceededRowLimit, int selectionBytes) {
-    int estimateBytes() {
-      return Math.clamp(
-          ENTRY_OVERHEAD_BYTES
-              + (long) KEY_BYTES_PER_ENCODED_BYTE * selectionBytes
-              + (records == null ? 0 : records.estimateBytes(MemoryEstimates::estimateBytes)),
-          0,
-          Integer.MAX_VALUE);
-    }
-  }
+  record RecordKey(State state, FetchKey fetchKey) {}
 
   private final AddressBook addressBook;
   private final long maxBytes;
@@ -83,9 +69,9 @@ final class RecordCache {
   private final Map<RecordKey, List<Consumer<@Nullable FetchOutcome>>> fetchWaiters =
       new HashMap<>();
 
-  /** Created with the first state, since most peers never coordinate. */
-  private volatile @Nullable Cache<RecordKey, FetchOutcome> entries;
-
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final AtomicBoolean isEvicting = new AtomicBoolean();
+  private boolean isExpiryScheduled;
   private volatile Manifests manifests = Manifests.EMPTY;
 
   RecordCache(AddressBook addressBook, long maxBytes) {
@@ -108,25 +94,23 @@ final class RecordCache {
   }
 
   @Nullable FetchOutcome findEntry(RecordKey key) {
-    return getEntries().getIfPresent(key);
+    key.state.lastUseNanos = System.nanoTime();
+    return key.state.store.findOutcome(key.fetchKey);
   }
 
-  /** Keeps the records of {@code key} if {@code entry} has none. */
+  /** See {@link RecordStore#findWiderRecords}. */
+  @Nullable RecordSet findWiderRecords(State state, RecordFetch fetch) {
+    return state.store.findWiderRecords(fetch);
+  }
+
+  /** Keeps the records of {@code key} if {@code entry} has none. A full cache ignores it. */
   void putEntry(RecordKey key, FetchOutcome entry) {
-    getEntries()
-        .asMap()
-        .compute(
-            key,
-            (_, previous) -> {
-              // A concurrent drop either sees this key, or is seen here.
-              key.state.keys.add(key);
-              if (key.state.isDropped) {
-                return null;
-              }
-              return entry.records == null && previous != null && previous.records != null
-                  ? new FetchOutcome(previous.records, entry.exceededRowLimit, entry.selectionBytes)
-                  : entry;
-            });
+    if (totalBytes.get() < maxBytes) {
+      key.state.store.putOutcome(key.fetchKey, entry);
+    }
+    if (needsEviction() && isEvicting.compareAndSet(false, true)) {
+      Thread.startVirtualThread(this::evictSegments);
+    }
   }
 
   /** Returns the waiters of each running fetch that other queries may join. On the event loop. */
@@ -135,8 +119,7 @@ final class RecordCache {
   }
 
   long getByteCount() {
-    Cache<RecordKey, FetchOutcome> cache = entries;
-    return cache == null ? 0 : cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return totalBytes.get();
   }
 
   /** Drops the states that {@code offered} replaces, if it is newer than any before. */
@@ -156,28 +139,27 @@ final class RecordCache {
     dropStates((peer, state) -> !state.replicas.equals(listReplicas(peer)));
   }
 
-  /** Drops the state of {@code peer} if it has {@code id}, and returns its entries by fetch key. */
-  Map<Object, FetchOutcome> takeEntries(String peer, long id) {
-    Map<Object, FetchOutcome> taken = new IdentityHashMap<>();
+  /**
+   * Drops the state of {@code peer} if it has {@code id}, and returns its entries, or else null.
+   */
+  @Nullable Stream<Map.Entry<FetchKey, FetchOutcome>> takeEntries(String peer, long id) {
     State state = states.get(peer);
-    if (state != null && state.id == id) {
-      for (RecordKey key : state.keys) {
-        FetchOutcome entry = getEntries().policy().getIfPresentQuietly(key);
-        if (entry != null) {
-          taken.put(key.fetchKey, entry);
-        }
-      }
-      removeState(peer, state);
-    }
-    return taken;
+    return state != null && state.id == id && states.remove(peer, state)
+        ? state.store.close()
+        : null;
+  }
+
+  /** Drops the states of live members that no query has read since {@code sinceNanos}. */
+  void dropIdleStates(long sinceNanos) {
+    dropStates((_, state) -> state.manifestRevision == 0 && state.lastUseNanos - sinceNanos < 0);
   }
 
   private synchronized @Nullable State replaceState(String peer, long id, long manifestRevision) {
     if (manifestRevision != getManifestRevision(peer)) {
       return null;
     }
-    if (entries == null) {
-      entries = createEntries();
+    if (manifestRevision == 0) {
+      scheduleExpiry();
     }
     State previous = states.get(peer);
     if (previous != null) {
@@ -186,7 +168,12 @@ final class RecordCache {
       }
       removeState(peer, previous);
     }
-    State state = new State(id, manifestRevision, listReplicas(peer));
+    State state =
+        new State(
+            id,
+            manifestRevision,
+            listReplicas(peer),
+            new RecordStore(Math.min(MAX_SEGMENT_BYTES, maxBytes / RESERVE_DIVISOR), totalBytes));
     states.put(peer, state);
     return state;
   }
@@ -216,27 +203,47 @@ final class RecordCache {
 
   private void removeState(String peer, State state) {
     states.remove(peer, state);
-    state.isDropped = true;
-    getEntries().invalidateAll(state.keys);
+    state.store.close().close();
   }
 
-  private Cache<RecordKey, FetchOutcome> getEntries() {
-    return Objects.requireNonNull(entries);
+  private synchronized void scheduleExpiry() {
+    if (!isExpiryScheduled) {
+      isExpiryScheduled = true;
+      long intervalNanos = MAX_IDLE_DURATION.toNanos() / 2;
+      long sinceNanos = System.nanoTime();
+      CompletableFuture.delayedExecutor(intervalNanos, TimeUnit.NANOSECONDS)
+          .execute(() -> expireStates(sinceNanos));
+    }
   }
 
-  private Cache<RecordKey, FetchOutcome> createEntries() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .scheduler(Scheduler.systemScheduler())
-        .maximumWeight(maxBytes)
-        .weigher((RecordKey _, FetchOutcome entry) -> entry.estimateBytes())
-        .expireAfterAccess(MAX_IDLE_DURATION)
-        .evictionListener(
-            (key, _, _) -> {
-              if (key != null) {
-                key.state.keys.remove(key);
-              }
-            })
-        .build();
+  private synchronized void expireStates(long sinceNanos) {
+    isExpiryScheduled = false;
+    dropIdleStates(sinceNanos);
+    if (states.values().stream().anyMatch(state -> state.manifestRevision == 0)) {
+      scheduleExpiry();
+    }
+  }
+
+  private boolean needsEviction() {
+    return totalBytes.get() > maxBytes - maxBytes / RESERVE_DIVISOR;
+  }
+
+  /** Visits the segments of all members from the oldest, as the hand of a clock does. */
+  private void evictSegments() {
+    try {
+      while (needsEviction()) {
+        long nowNanos = System.nanoTime();
+        State oldest =
+            states.values().stream()
+                .max(Comparator.comparingLong(state -> state.store.computeAgeNanos(nowNanos)))
+                .orElse(null);
+        if (oldest == null || oldest.store.computeAgeNanos(nowNanos) < 0) {
+          return;
+        }
+        oldest.store.evictOldestSegment();
+      }
+    } finally {
+      isEvicting.set(false);
+    }
   }
 }

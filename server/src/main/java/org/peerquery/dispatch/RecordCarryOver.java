@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.dispatch.RecordCache.FetchOutcome;
 import org.peerquery.dispatch.RecordCache.RecordKey;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
@@ -15,6 +15,8 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.record.ChangeImpact;
+import org.peerquery.record.FetchKey;
+import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.RecordSet;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.StateChange;
@@ -32,8 +34,8 @@ record RecordCarryOver(
   /** Does not block. No query may have seen {@code next} yet. */
   void replaceState(
       String peer, DataSummary previous, DataSummary next, @Nullable StateChange change) {
-    Map<Object, FetchOutcome> entries = cache.takeEntries(peer, previous.getId());
-    if (!entries.isEmpty()
+    Stream<Map.Entry<FetchKey, FetchOutcome>> entries = cache.takeEntries(peer, previous.getId());
+    if (entries != null
         && change != null
         && change.connectsSummaries(previous.getId(), next.getId())) {
       RecordCache.State state = cache.findState(peer, next.getId(), 0);
@@ -47,9 +49,13 @@ record RecordCarryOver(
   }
 
   private void keepEntries(
-      Map<Object, FetchOutcome> entries, ChangeImpact impact, RecordCache.State state) {
+      Stream<Map.Entry<FetchKey, FetchOutcome>> entries,
+      ChangeImpact impact,
+      RecordCache.State state) {
     entries.forEach(
-        (fetchKey, entry) -> {
+        each -> {
+          FetchKey fetchKey = each.getKey();
+          FetchOutcome entry = each.getValue();
           RecordSet records = entry.records();
           if (records == null || !impact.mayChangeRecords(fetchKey, records)) {
             cache.putEntry(new RecordKey(state, fetchKey), entry);

@@ -6,10 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.dispatch.RecordCache.FetchOutcome;
 import org.peerquery.dispatch.RecordCache.RecordKey;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
@@ -19,6 +22,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
@@ -54,6 +58,11 @@ final class RecordReads {
   /** Beyond this, one dispatch decodes only small replies. */
   private static final long MAX_TOTAL_REPLY_BYTES = MemoryPool.SHARED.getDispatchLimit() / 16;
 
+  private static final int MAX_QUEUED_REPLY_COUNT = 4_096;
+
+  /** Decoding and storing rows would take four fifths of the event loop's time. */
+  private static final Executor DECODERS = createDecoders();
+
   /** The records of one member. They must all be of one state. */
   private final class Read {
     final MemberRead member;
@@ -85,8 +94,9 @@ final class RecordReads {
       this.missingCount = fetches.size();
     }
 
-    RecordKey createKey(int fetchIndex) {
-      return new RecordKey(state, fetches.get(fetchIndex).getKey());
+    void setRecords(int fetchIndex, RecordSet records) {
+      recordSets[fetchIndex] = records;
+      missingCount--;
     }
 
     /** Returns whether {@code entry} has the records of the fetch at {@code fetchIndex}. */
@@ -99,8 +109,7 @@ final class RecordReads {
         exceededRowLimit = Math.max(exceededRowLimit, entry.exceededRowLimit());
         return false;
       }
-      recordSets[fetchIndex] = records;
-      missingCount--;
+      setRecords(fetchIndex, records);
       return true;
     }
 
@@ -164,10 +173,7 @@ final class RecordReads {
     }
     Read read = new Read(member, plan, fetches, state);
     for (int index = 0; index < fetches.size(); index++) {
-      RecordKey key = read.createKey(index);
-      if (!read.offerEntry(index, cache.findEntry(key))) {
-        screenMiss(read, index, key);
-      }
+      findRecords(read, index);
     }
     if (read.missingCount > 0) {
       incompleteReads.add(read);
@@ -224,6 +230,21 @@ final class RecordReads {
     Objects.requireNonNullElse(sharedScope, dispatchScope).sendRequests(requests, livePriority);
   }
 
+  private static Executor createDecoders() {
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_QUEUED_REPLY_COUNT),
+            Thread.ofPlatform().name("record-decoder-", 0).daemon().factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
   private CallScope createSharedScope() {
     RequestHeader header = dispatch.header();
     CallScope scope =
@@ -247,25 +268,26 @@ final class RecordReads {
         : null;
   }
 
-  /**
-   * Adds a miss to {@code read}, unless a semi-join of the snapshot shows the fetch to be empty.
-   */
-  private void screenMiss(Read read, int fetchIndex, RecordKey key) {
-    RecordRequest request = read.fetches.get(fetchIndex).createRequest();
-    Miss miss = new Miss(read, fetchIndex, key, request, new HashMap<>(0));
+  /** Adds a miss to {@code read}, unless the records are cached or a semi-join shows none. */
+  private void findRecords(Read read, int fetchIndex) {
+    RecordFetch fetch = read.fetches.get(fetchIndex);
     DataSummary summary = read.member.summary();
-    if (read.member.manifest() == null
-        || summary == null
-        || !new SemiJoinScreen(
-                dispatch.screen(), request.getFilters(), summary, miss.missingFilters)
-            .excludesSubquery(request.getSubquery())) {
-      read.misses.add(miss);
+    Map<SemiJoin, Integer> missingFilters = new HashMap<>(0);
+    if (read.member.manifest() != null
+        && summary != null
+        && new SemiJoinScreen(dispatch.screen(), summary, missingFilters).excludesFetch(fetch)) {
+      read.setRecords(fetchIndex, RecordSet.EMPTY);
       return;
     }
-    FetchOutcome empty =
-        new FetchOutcome(request.readRecords(List.of()), 0, encodeSelection(request).length);
-    cache.putEntry(key, empty);
-    read.offerEntry(fetchIndex, empty);
+    RecordKey key = new RecordKey(read.state, fetch.createKey());
+    if (!read.offerEntry(fetchIndex, cache.findEntry(key))) {
+      RecordSet wider = cache.findWiderRecords(read.state, fetch);
+      if (wider == null) {
+        read.misses.add(new Miss(read, fetchIndex, key, fetch.createRequest(), missingFilters));
+      } else {
+        read.setRecords(fetchIndex, wider);
+      }
+    }
   }
 
   private Target createTarget(Miss miss) {
@@ -310,7 +332,7 @@ final class RecordReads {
         fetch.target,
         isAwaited,
         this::decodeReply,
-        result -> publisher.accept(handleReply(fetch, result)));
+        result -> handleReply(fetch.miss, result, publisher));
   }
 
   private SubqueryResult decodeReply(byte[] encodedResult) {
@@ -319,12 +341,16 @@ final class RecordReads {
       return SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT);
     }
     replyBytes += encodedResult.length;
-    return Results.decodeOrFail(encodedResult);
+    try {
+      return SelectionCodec.decodeResultLazily(encodedResult);
+    } catch (PeerQueryException malformed) {
+      return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
+    }
   }
 
-  /** Returns the entry for the cache, or null if {@code result} says nothing about its state. */
-  private @Nullable FetchOutcome handleReply(Fetch fetch, SubqueryResult result) {
-    Miss miss = fetch.miss;
+  /** {@code publisher} receives the cache's entry, or null if the result is not of its state. */
+  private void handleReply(
+      Miss miss, SubqueryResult result, Consumer<@Nullable FetchOutcome> publisher) {
     Read read = miss.read;
     UnreachedReason failure = result.failure();
     // A fetch can read a column that the member refuses, and that its subquery does not need.
@@ -335,16 +361,17 @@ final class RecordReads {
       if (read.isPending()) {
         collector.setResult(read.member.index(), SubqueryResult.ofFailure(failure));
       }
-      return null;
+      publisher.accept(null);
+      return;
     }
     if (failure == null) {
       if (read.stateId != result.stateId()) {
         if (abandonRead(read)) {
           members.resendSubquery(read.member);
         }
-        return null;
+        publisher.accept(null);
+        return;
       }
-
       read.isCurrent = true;
       if (result.rows().isEmpty()) {
         miss.missingFilters.forEach(
@@ -354,17 +381,31 @@ final class RecordReads {
                     .recordEmptyResult(read.member.getPeer(), semiJoin, filterBytes));
       }
     }
-    RecordSet records = failure == null ? readRecords(miss, result) : null;
-    FetchOutcome entry =
-        new FetchOutcome(
-            records,
-            records == null ? rowLimit : 0,
-            Objects.requireNonNull(fetch.target.selection()).length);
-    cache.putEntry(miss.key, entry);
-    if (!acceptEntry(miss, entry) && abandonRead(read)) {
-      members.sendSubquery(read.member);
+    if (result.rows().isEmpty()) {
+      finishFetch(miss, storeResult(miss, result), publisher);
+    } else {
+      DECODERS.execute(
+          () -> {
+            FetchOutcome entry = storeResult(miss, result);
+            dispatch.runOnEventLoop(() -> finishFetch(miss, entry, publisher));
+          });
     }
+  }
+
+  /** Thread-safe. */
+  private FetchOutcome storeResult(Miss miss, SubqueryResult result) {
+    RecordSet records = result.failure() == null ? readRecords(miss, result) : null;
+    FetchOutcome entry = new FetchOutcome(records, records == null ? rowLimit : 0);
+    cache.putEntry(miss.key, entry);
     return entry;
+  }
+
+  private void finishFetch(
+      Miss miss, FetchOutcome entry, Consumer<@Nullable FetchOutcome> publisher) {
+    if (!acceptEntry(miss, entry) && abandonRead(miss.read)) {
+      members.sendSubquery(miss.read.member);
+    }
+    publisher.accept(entry);
   }
 
   private static @Nullable RecordSet readRecords(Miss miss, SubqueryResult result) {

@@ -13,6 +13,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
@@ -61,6 +62,24 @@ class ConvertedNameFetchTest {
 
     assertFetchOfStoredName(
         subquery, List.of(createFilter(0, "Kant"), createFilter(1, "Immanuel")));
+  }
+
+  @Test
+  void wordOfATextFromTwoRowsIsFetchedFromEach(@TempDir Path directory) throws Exception {
+    PeerSubquery subquery =
+        planSubquery(
+            directory,
+            "INSERT INTO asker.person (name) SELECT p.name || ' ' || q.name"
+                + " FROM holder.person p JOIN holder.person q ON q.forename = p.forename",
+            "SELECT name FROM person WHERE MATCH(name, 'x')");
+    List<Selection.Filter> filters =
+        List.of(new Selection.Filter(0, Domain.ofPattern(WordPattern.parsePattern("kant", false))));
+
+    assertThat(
+            Objects.requireNonNull(RecordBody.findRecordPlan(subquery))
+                .listFetches(filters, STORED_NAME_TEST))
+        .extracting(fetch -> fetch.createRequest().getFilters())
+        .containsExactly(filters, filters);
   }
 
   private static void assertFetchOfStoredName(

@@ -27,6 +27,7 @@ import org.peerquery.logic.Subsumption;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.record.ChangeImpact;
+import org.peerquery.record.FetchKey;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
@@ -80,7 +81,7 @@ class LiveCommitTest {
   @TempDir Path directory;
   private DatabaseEvaluator evaluator;
   private Random random;
-  private final Map<Object, RecordSet> cachedRecords = new HashMap<>();
+  private final Map<FetchKey, RecordSet> cachedRecords = new HashMap<>();
   private int nonEmptyHitCount;
 
   @ParameterizedTest
@@ -159,7 +160,7 @@ class LiveCommitTest {
   }
 
   private RecordSet getRecords(RecordFetch fetch) {
-    RecordSet records = cachedRecords.get(fetch.getKey());
+    RecordSet records = cachedRecords.get(fetch.createKey());
     RecordRequest request = fetch.createRequest();
     List<Row> rows =
         readRows(request.getSubquery(), Subqueries.selectAll().withFilters(request.getFilters()));
@@ -168,7 +169,7 @@ class LiveCommitTest {
       return records;
     }
     records = request.readRecords(rows);
-    cachedRecords.put(fetch.getKey(), records);
+    cachedRecords.put(fetch.createKey(), records);
     return records;
   }
 

@@ -19,6 +19,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
@@ -27,6 +28,7 @@ import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -170,6 +172,24 @@ class RecordReadsTest {
     replyPermit.complete(true);
 
     assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(taskCount).hasValue(2);
+  }
+
+  @Test
+  void recordsOfAWordServeTheTextsThatHaveIt() throws Exception {
+    SqliteFixture.executeSql(directory, "INSERT INTO person VALUES ('Kant, Immanuel')");
+    Snapshot next = exportSnapshot();
+    Dispatcher dispatcher = pinSnapshot(1, next);
+    Selection word =
+        Subqueries.selectDomain(0, Domain.ofPattern(WordPattern.parsePattern("kant", false)));
+    assertThat(dispatchSelection(dispatcher, word, Deadline.afterMillis(30_000)).join().rows())
+        .hasSize(2);
+
+    assertThat(findName(dispatcher, "Kant, Immanuel"))
+        .isEqualTo(createResult(next, "Kant, Immanuel"));
+    assertThat(findName(dispatcher, "Johann Kant")).isEqualTo(createResult(next));
+    assertThat(taskCount).hasValue(1);
+    assertThat(findName(dispatcher, "Kanter")).isEqualTo(createResult(next));
     assertThat(taskCount).hasValue(2);
   }
 

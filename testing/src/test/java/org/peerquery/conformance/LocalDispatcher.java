@@ -27,11 +27,13 @@ import org.peerquery.logic.Subsumption;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordStore;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
@@ -42,13 +44,14 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator;
  */
 final class LocalDispatcher implements Dispatcher {
   private static final int MAX_FETCHED_ROW_COUNT = 2_000;
+  private static final int SEGMENT_BYTES = 4 << 10;
 
   private final Map<String, ? extends SubqueryEvaluator> evaluators;
 
   /** For each failing peer, how many more requests it answers. */
   private final Map<String, Integer> remainingReplies = new ConcurrentHashMap<>();
 
-  private final Map<List<Object>, RecordSet> recordCache = new ConcurrentHashMap<>();
+  private final Map<String, RecordStore> recordStores = new ConcurrentHashMap<>();
   private final AtomicLong nextTaskId = new AtomicLong();
 
   LocalDispatcher(Map<String, ? extends SubqueryEvaluator> evaluators) {
@@ -111,8 +114,11 @@ final class LocalDispatcher implements Dispatcher {
     }
     List<RecordSet> recordSets = new ArrayList<>();
     for (RecordFetch fetch : fetches) {
-      List<Object> key = List.of(subquery.peer(), fetch.getKey());
-      RecordSet records = recordCache.get(key);
+      RecordStore store =
+          recordStores.computeIfAbsent(
+              subquery.peer(), _ -> new RecordStore(SEGMENT_BYTES, new AtomicLong()));
+      FetchOutcome cached = store.findOutcome(fetch.createKey());
+      RecordSet records = cached == null ? store.findWiderRecords(fetch) : cached.records();
       if (records == null || !fetch.isServedBy(records)) {
         RecordRequest request = fetch.createRequest();
         SubqueryResult fetched =
@@ -126,8 +132,9 @@ final class LocalDispatcher implements Dispatcher {
           assertThat(fetched.failure()).isIn(UnreachedReason.ROW_LIMIT, UnreachedReason.TIMEOUT);
           return null;
         }
-        records = request.readRecords(fetched.rows());
-        recordCache.put(key, records);
+        store.putOutcome(
+            fetch.createKey(), new FetchOutcome(request.readRecords(fetched.rows()), 0));
+        records = store.findOutcome(fetch.createKey()).records();
       }
       recordSets.add(records);
     }

@@ -54,7 +54,7 @@ public final class RequestScreen {
         : null;
   }
 
-  private OutputSources.SourceTest createTest(@Nullable DataSummary summary) {
+  OutputSources.SourceTest createTest(@Nullable DataSummary summary) {
     return new MemoizingTest() {
       @Override
       public boolean excludesDomain(int tableIndex, int column, Domain domain) {

@@ -9,26 +9,39 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.WordPattern;
+import org.peerquery.model.Deadline;
 import org.peerquery.proto.SummaryProto;
+import org.peerquery.record.RecordFactor;
+import org.peerquery.record.RecordFeature;
+import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordPlan;
+import org.peerquery.record.RecordRequest;
+import org.peerquery.record.RecordSchema;
 import org.peerquery.storage.RandomGoals;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
-import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.summary.RequestScreen;
 import org.peerquery.storage.summary.SemiJoin;
@@ -40,13 +53,16 @@ class SemiJoinFiltersTest {
       """
       CREATE TABLE a_person (name TEXT, id INTEGER PRIMARY KEY);
       CREATE TABLE b_letter (sender_id INTEGER REFERENCES a_person, recipient_id INTEGER REFERENCES a_person);
-      CREATE TABLE c_link (person_id INTEGER REFERENCES a_person, role TEXT);
-      CREATE TABLE d_party (name TEXT, role TEXT);
+      CREATE TABLE c_link (person_id INTEGER REFERENCES a_person, role TEXT, letter_id INTEGER);
+      CREATE TABLE d_party (name TEXT, role TEXT, letter_id INTEGER);
       INSERT INTO a_person VALUES ('Kant', 1), ('Herder', 2);
       INSERT INTO b_letter VALUES (1, 2);
-      INSERT INTO c_link VALUES (1, 'sender'), (2, 'recipient');
-      INSERT INTO d_party VALUES ('Kant', 'sender'), ('Herder', 'recipient');
+      INSERT INTO c_link VALUES (1, 'sender', 1), (2, 'recipient', 1);
+      INSERT INTO d_party VALUES ('Kant', 'sender', 1), ('Herder', 'recipient', 1);
       """;
+
+  /** The variable of the anchor row. Variable 0 is filtered, and variable 2 is a constant. */
+  private static final int ROW = 4;
 
   private static final Atom PERSON = createAtom(0, 0, 1);
 
@@ -56,18 +72,16 @@ class SemiJoinFiltersTest {
   void excludesNamesThatOccurOnlyInAnotherRole() throws Exception {
     try (SnapshotStore store = openStore()) {
       Snapshot snapshot = exportLetters(store);
-      assertThat(
-              listCandidates(snapshot, Subqueries.createGoal(List.of(PERSON, createAtom(1, 1)), 0)))
+      assertThat(listCandidates(snapshot, List.of(createAtom(1, 1, UNUSED, ROW), PERSON), null))
           .containsExactly("Kant");
-      assertThat(
-              listCandidates(
-                  snapshot, Subqueries.createGoal(List.of(PERSON, createAtom(1, UNUSED, 1)), 0)))
+      assertThat(listCandidates(snapshot, List.of(createAtom(1, UNUSED, 1, ROW), PERSON), null))
           .containsExactly("Herder");
-      Goal senders = selectRole("sender", PERSON, createAtom(2, 1, 2));
-      Goal recipients = selectRole("recipient", createAtom(3, 0, 2));
-      assertThat(listCandidates(snapshot, senders)).containsExactly("Kant");
-      assertThat(listCandidates(snapshot, recipients)).containsExactly("Herder");
-      assertThat(listCandidates(snapshot, senders, recipients)).containsExactly("Kant", "Herder");
+      Atom letter = createAtom(1, 3, UNUSED, ROW);
+      List<Atom> linked = List.of(letter, createAtom(2, 1, 2, 3), PERSON);
+      assertThat(listCandidates(snapshot, linked, "sender")).containsExactly("Kant");
+      assertThat(listCandidates(snapshot, linked, "recipient")).containsExactly("Herder");
+      List<Atom> party = List.of(letter, createAtom(3, 0, 2, 3));
+      assertThat(listCandidates(snapshot, party, "recipient")).containsExactly("Herder");
     }
   }
 
@@ -91,7 +105,7 @@ class SemiJoinFiltersTest {
   }
 
   @Test
-  void screenedRandomGoalsEqualNestedLoops() throws Exception {
+  void screenedFetchesOfRandomRowsAreEmpty() throws Exception {
     for (String table : List.of("one", "other")) {
       SqliteFixture.executeSql(
           directory,
@@ -103,64 +117,97 @@ class SemiJoinFiltersTest {
       }
     }
     Catalog catalog = SqliteFixture.openCatalog(directory, "tables: all");
-    AtomicInteger excludedCount = new AtomicInteger();
+    int excludedCount = 0;
     try (SnapshotStore store = openStore()) {
       Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
-      new RandomGoals(catalog, 1)
-          .checkSubqueries(
-              (tasks, listener) -> {
-                for (Task task : tasks) {
-                  if (isExcluded(snapshot, task)) {
-                    excludedCount.addAndGet(
-                        snapshot.getSummary().excludesRequest(task.subquery(), task.selection())
-                            ? 0
-                            : 1);
-                    listener.accept(
-                        List.of(new Completion(task.id(), snapshot.getSummary().getEmptyResult())));
-                  } else {
-                    snapshot.submitBatch(List.of(task), listener);
-                  }
-                }
-              },
-              Integer.getInteger("goalCount", 400));
+      for (int joinColumn = 1; joinColumn < 6; joinColumn++) {
+        int[] anchor = {UNUSED, UNUSED, UNUSED, UNUSED, UNUSED, UNUSED, ROW};
+        anchor[joinColumn] = 1;
+        int[] joined = {0, UNUSED, UNUSED, UNUSED, UNUSED, UNUSED};
+        joined[joinColumn] = 1;
+        for (String constant : Arrays.asList(null, "a", "M\u00fc")) {
+          anchor[0] = constant == null ? UNUSED : 2;
+          List<Atom> atoms = List.of(createAtom(0, anchor.clone()), createAtom(1, joined));
+          for (String text : RandomGoals.TEXTS) {
+            Domain domain =
+                Domain.ofPoints(List.of(Normalizer.normalize(text, Normalizer.Form.NFC)));
+            RecordFetch fetch = createFetch(snapshot, atoms, constant, domain);
+            if (isExcluded(snapshot, fetch)) {
+              assertThat(fetchRows(snapshot, fetch))
+                  .isEqualTo(snapshot.getSummary().getEmptyResult());
+              excludedCount++;
+            }
+          }
+        }
+      }
     }
-    assertThat(excludedCount).hasPositiveValue();
+    assertThat(excludedCount).isPositive();
+  }
+
+  private static SubqueryResult fetchRows(Snapshot snapshot, RecordFetch fetch) {
+    RecordRequest request = fetch.createRequest();
+    Selection selection = Subqueries.selectAll().withFilters(request.getFilters());
+    CompletableFuture<SubqueryResult> result = new CompletableFuture<>();
+    snapshot.submitBatch(
+        List.of(
+            new Task(1, "asker", request.getSubquery(), selection, Deadline.afterMillis(30_000))),
+        completions -> result.complete(completions.getFirst().getResultWithState()));
+    return result.join();
   }
 
   /** Returns the names that the filters do not exclude, as values and as words alike. */
-  private static List<String> listCandidates(Snapshot snapshot, Goal... goals) {
+  private static List<String> listCandidates(
+      Snapshot snapshot, List<Atom> atoms, @Nullable String role) {
     return Stream.of("Kant", "Herder")
         .filter(
             name -> {
               Domain words = Domain.ofPattern(WordPattern.parsePattern(name, false));
               boolean excludesValue =
                   isExcluded(
-                      snapshot,
-                      Subqueries.createTask(
-                          snapshot.getLayout(), Subqueries.selectValue(0, name), goals));
-              assertThat(
-                      isExcluded(
-                          snapshot,
-                          Subqueries.createTask(
-                              snapshot.getLayout(), Subqueries.selectDomain(0, words), goals)))
+                      snapshot, createFetch(snapshot, atoms, role, Domain.ofPoints(List.of(name))));
+              assertThat(isExcluded(snapshot, createFetch(snapshot, atoms, role, words)))
                   .isEqualTo(excludesValue);
               return !excludesValue;
             })
         .toList();
   }
 
+  /** The first of {@code atoms} is the anchor. */
+  private static RecordFetch createFetch(
+      Snapshot snapshot, List<Atom> atoms, @Nullable String constant, Domain domain) {
+    RecordSchema schema =
+        new RecordSchema(
+            snapshot.getLayout(), snapshot.getSummary().toProto().getLayoutFingerprint());
+    Goal goal =
+        Subqueries.createGoal(
+            atoms,
+            constant == null
+                ? List.of()
+                : List.of(
+                    new Constraint.Member(
+                        new Term.Variable(2), Domain.ofPoints(List.of(constant)))),
+            List.of(new Term.Variable(ROW), new Term.Variable(0)));
+    RecordFeature feature =
+        new RecordFeature(
+            RecordFactor.compileFactor(goal, atoms.getFirst(), schema),
+            List.of(
+                new RecordFeature.Cell(
+                    0, new Output(0, new Term.Variable(0), List.of()), new int[] {0})));
+    return new RecordPlan(schema, 1, new BitSet(), List.of(feature), List.of(new int[] {0}))
+        .listFetches(List.of(new Selection.Filter(0, domain)), (_, _, _) -> false)
+        .getFirst();
+  }
+
   /** Builds the filters that the screen reports as missing, until none is. */
-  private static boolean isExcluded(Snapshot snapshot, Task task) {
+  private static boolean isExcluded(Snapshot snapshot, RecordFetch fetch) {
     SemiJoinFilters filters = createSynchronousFilters(snapshot);
-    RequestScreen request = new RequestScreen(task.selection().filters());
+    RequestScreen request = new RequestScreen(List.of());
     for (int round = 0; round < SemiJoin.MAX_COUNT; round++) {
       Map<SemiJoin, Integer> missingFilters = new HashMap<>();
-      boolean excludesTask =
-          new SemiJoinScreen(
-                  request, task.selection().filters(), filters.getSummary(), missingFilters)
-              .excludesSubquery(task.subquery());
-      if (excludesTask || missingFilters.isEmpty()) {
-        return excludesTask;
+      boolean isEmpty =
+          new SemiJoinScreen(request, filters.getSummary(), missingFilters).excludesFetch(fetch);
+      if (isEmpty || missingFilters.isEmpty()) {
+        return isEmpty;
       }
       missingFilters.keySet().forEach(filters::requestFilter);
     }
@@ -174,13 +221,6 @@ class SemiJoinFiltersTest {
         snapshot.getMetadata(),
         snapshot.getSummary(),
         Runnable::run);
-  }
-
-  private static Goal selectRole(String role, Atom... atoms) {
-    return Subqueries.createGoal(
-        List.of(atoms),
-        List.of(new Constraint.Member(new Term.Variable(2), Domain.ofPoints(List.of(role)))),
-        List.of(new Term.Variable(0)));
   }
 
   private static SemiJoin projectColumn(int column) {

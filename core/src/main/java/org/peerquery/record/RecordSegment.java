@@ -1,0 +1,155 @@
+package org.peerquery.record;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.RandomAccess;
+import org.peerquery.model.IndexedSet;
+import org.peerquery.wire.Messages;
+
+/**
+ * Some fetch outcomes of one member, as bytes. A row is stored once, however many of them have it.
+ * Nothing is ever removed. Not thread-safe.
+ */
+final class RecordSegment {
+  private static final int BASE_BYTES = 512;
+
+  /** The estimate for one of {@link #structures} or {@link #shapes}. */
+  private static final int DESCRIPTOR_BYTES = 192;
+
+  private static final int NO_RECORDS = -1;
+
+  private final long creationNanos = System.nanoTime();
+  private final IndexedSet<Locator.Structure> structures = new IndexedSet<>();
+  private final IndexedSet<BitSet> shapes = new IndexedSet<>();
+  private final ByteStringSet rows = new ByteStringSet();
+
+  /** Each is the index of a structure, and the encoded values. Its own index names an entry. */
+  private final ByteStringSet keys = new ByteStringSet();
+
+  /**
+   * Each is a list of ints: the exceeded row limit, the index of the shape or {@link #NO_RECORDS},
+   * and for each table its index, the number of its rows, and their indexes.
+   */
+  private final ByteStringSet outcomes = new ByteStringSet();
+
+  private int[] outcomesByEntry = new int[4];
+  private final BitSet usedEntries = new BitSet();
+
+  long getCreationNanos() {
+    return creationNanos;
+  }
+
+  int getEntryCount() {
+    return keys.size();
+  }
+
+  long getByteCount() {
+    return BASE_BYTES
+        + DESCRIPTOR_BYTES * ((long) structures.size() + shapes.size())
+        + rows.getByteCount()
+        + keys.getByteCount()
+        + outcomes.getByteCount()
+        + (long) Integer.BYTES * outcomesByEntry.length;
+  }
+
+  boolean hasStructure(Locator.Structure structure) {
+    return structures.contains(structure);
+  }
+
+  /** Returns the index of the entry for {@code key}, or -1. */
+  int findEntry(FetchKey key) {
+    int structureIndex = structures.findIndex(key.getStructure());
+    return structureIndex < 0 ? -1 : keys.findIndex(encodeKey(structureIndex, key));
+  }
+
+  void markUsed(int entryIndex) {
+    usedEntries.set(entryIndex);
+  }
+
+  boolean isUsed(int entryIndex) {
+    return usedEntries.get(entryIndex);
+  }
+
+  void putEntry(FetchKey key, FetchOutcome outcome) {
+    int entryIndex = keys.addElement(encodeKey(structures.addElement(key.getStructure()), key));
+    if (entryIndex == outcomesByEntry.length) {
+      outcomesByEntry = Arrays.copyOf(outcomesByEntry, entryIndex + entryIndex / 2);
+    }
+    outcomesByEntry[entryIndex] = outcomes.addElement(encodeOutcome(outcome));
+  }
+
+  FetchKey readKey(int entryIndex) {
+    ByteString encoded = keys.getElement(entryIndex);
+    return new FetchKey(
+        structures.getElement(encoded.asReadOnlyByteBuffer().getInt()),
+        encoded.substring(Integer.BYTES));
+  }
+
+  /** Decodes no row. The result is thread-safe. */
+  FetchOutcome readOutcome(int entryIndex) {
+    IntBuffer input =
+        outcomes.getElement(outcomesByEntry[entryIndex]).asReadOnlyByteBuffer().asIntBuffer();
+    int exceededRowLimit = input.get();
+    int shapeIndex = input.get();
+    if (shapeIndex == NO_RECORDS) {
+      return new FetchOutcome(null, exceededRowLimit);
+    }
+    List<TableRows> tables = new ArrayList<>();
+    while (input.hasRemaining()) {
+      int tableIndex = input.get();
+      int[] rowIndexes = new int[input.get()];
+      input.get(rowIndexes);
+      tables.add(TableRows.ofPackedRows(tableIndex, new RowList(rows, rowIndexes)));
+    }
+    return new FetchOutcome(new RecordSet(shapes.getElement(shapeIndex), tables), exceededRowLimit);
+  }
+
+  private static ByteString encodeKey(int structureIndex, FetchKey key) {
+    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES + key.getValues().size());
+    key.getValues().copyTo(encoded.putInt(structureIndex));
+    return Messages.wrapBytes(encoded.array());
+  }
+
+  private ByteString encodeOutcome(FetchOutcome outcome) {
+    RecordSet records = outcome.records();
+    List<TableRows> tables = records == null ? List.of() : records.getTables();
+    int intCount = 2;
+    for (TableRows table : tables) {
+      intCount += 2 + table.getRowCount();
+    }
+    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES * intCount);
+    encoded.putInt(outcome.exceededRowLimit());
+    encoded.putInt(records == null ? NO_RECORDS : shapes.addElement(records.getShape()));
+    for (TableRows table : tables) {
+      encoded.putInt(table.getTableIndex()).putInt(table.getRowCount());
+      table.listPackedRows().forEach(row -> encoded.putInt(rows.addElement(row)));
+    }
+    return Messages.wrapBytes(encoded.array());
+  }
+
+  private static final class RowList extends AbstractList<ByteString> implements RandomAccess {
+    private final ByteStringSet rows;
+    private final int[] rowIndexes;
+
+    RowList(ByteStringSet rows, int[] rowIndexes) {
+      this.rows = rows;
+      this.rowIndexes = rowIndexes;
+    }
+
+    @Override
+    public ByteString get(int index) {
+      return rows.getElement(rowIndexes[index]);
+    }
+
+    @Override
+    public int size() {
+      return rowIndexes.length;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.peerquery.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached fetch outcomes of one state of one member. New ones go to the newest {@link
+ * RecordSegment}. Eviction drops the oldest segment, and gives its used entries a second chance.
+ * Thread-safe.
+ */
+public final class RecordStore {
+  private final long segmentBytes;
+  private final AtomicLong totalBytes;
+
+  /** From the oldest to the newest, whose entry for a key counts. */
+  private final List<RecordSegment> segments = new ArrayList<>(1);
+
+  /** The newest segment, unless that is full or being evicted. */
+  private @Nullable RecordSegment openSegment;
+
+  private boolean isClosed;
+
+  /**
+   * @param segmentBytes the size from which a segment is full
+   * @param totalBytes includes the heap use of this store until it is closed
+   */
+  public RecordStore(long segmentBytes, AtomicLong totalBytes) {
+    this.segmentBytes = segmentBytes;
+    this.totalBytes = totalBytes;
+  }
+
+  /** Returns the outcome for {@code key}, and protects it from the next eviction. */
+  public synchronized @Nullable FetchOutcome findOutcome(FetchKey key) {
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      RecordSegment segment = segments.get(index);
+      int entryIndex = segment.findEntry(key);
+      if (entryIndex >= 0) {
+        segment.markUsed(entryIndex);
+        return segment.readOutcome(entryIndex);
+      }
+    }
+    return null;
+  }
+
+  /** Returns cached records that serve {@code fetch}, and were fetched for a wider locator. */
+  public @Nullable RecordSet findWiderRecords(RecordFetch fetch) {
+    for (Locator locator : WiderLocators.listLocators(fetch.getLocator())) {
+      FetchOutcome outcome =
+          hasStructure(locator.structure()) ? findOutcome(FetchKey.encodeLocator(locator)) : null;
+      RecordSet records = outcome == null ? null : outcome.records();
+      if (records != null && fetch.isServedBy(records)) {
+        return records;
+      }
+    }
+    return null;
+  }
+
+  /** Keeps the records of {@code key} if {@code outcome} has none. */
+  public synchronized void putOutcome(FetchKey key, FetchOutcome outcome) {
+    if (isClosed) {
+      return;
+    }
+    FetchOutcome previous = outcome.records() == null ? findOutcome(key) : null;
+    RecordSegment segment = openSegment;
+    long previousBytes = segment == null ? 0 : segment.getByteCount();
+    if (segment == null) {
+      segment = new RecordSegment();
+      segments.add(segment);
+    }
+    segment.putEntry(
+        key,
+        previous == null
+            ? outcome
+            : new FetchOutcome(
+                previous.records(),
+                Math.max(previous.exceededRowLimit(), outcome.exceededRowLimit())));
+    totalBytes.addAndGet(segment.getByteCount() - previousBytes);
+    openSegment = segment.getByteCount() < segmentBytes ? segment : null;
+  }
+
+  /** Returns the age of the oldest segment, or -1 if there is none. */
+  public synchronized long computeAgeNanos(long nowNanos) {
+    return segments.isEmpty() ? -1 : Math.max(0, nowNanos - segments.getFirst().getCreationNanos());
+  }
+
+  /**
+   * Drops the entries of the oldest segment that were not used since they were put there. It holds
+   * the lock for one entry at a time. Calls must not overlap.
+   */
+  public void evictOldestSegment() {
+    RecordSegment segment;
+    synchronized (this) {
+      if (segments.isEmpty()) {
+        return;
+      }
+      segment = segments.getFirst();
+      openSegment = segments.size() == 1 ? null : openSegment;
+    }
+    for (int entryIndex = 0; entryIndex < segment.getEntryCount(); entryIndex++) {
+      moveEntryIfUsed(segment, entryIndex);
+    }
+    synchronized (this) {
+      if (segments.remove(segment)) {
+        totalBytes.addAndGet(-segment.getByteCount());
+      }
+    }
+  }
+
+  /** Empties the store for good. Returns its entries, of which a later one replaces an earlier. */
+  public synchronized Stream<Map.Entry<FetchKey, FetchOutcome>> close() {
+    List<RecordSegment> dropped = List.copyOf(segments);
+    isClosed = true;
+    segments.clear();
+    openSegment = null;
+    dropped.forEach(segment -> totalBytes.addAndGet(-segment.getByteCount()));
+    return dropped.stream()
+        .flatMap(
+            segment ->
+                IntStream.range(0, segment.getEntryCount())
+                    .mapToObj(
+                        index -> Map.entry(segment.readKey(index), segment.readOutcome(index))));
+  }
+
+  private synchronized boolean hasStructure(Locator.Structure structure) {
+    for (RecordSegment segment : segments) {
+      if (segment.hasStructure(structure)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private synchronized void moveEntryIfUsed(RecordSegment oldest, int entryIndex) {
+    if (oldest.isUsed(entryIndex)) {
+      FetchKey key = oldest.readKey(entryIndex);
+      if (segments.stream().skip(1).allMatch(newer -> newer.findEntry(key) < 0)) {
+        putOutcome(key, oldest.readOutcome(entryIndex));
+      }
+    }
+  }
+}
