@@ -77,10 +77,10 @@ enum JvmProfile {
   /**
    * A coordinator's pauses delay every query; see journal/tail-latency.md. Eight threads keep them
    * short for a larger young generation, which halves the collector's work; see
-   * journal/query-overhead.md.
+   * journal/query-overhead.md. Such a host has few coordinators, so each needs larger caches.
    */
   private static final String LARGE_HOST_OPTIONS =
-      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6 -XX:MaxNewSize=512m -XX:MaxGCPauseMillis=20";
+      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6 -XX:MaxNewSize=512m -XX:MaxGCPauseMillis=20 -XX:ErgoHeapSizeLimit=12g";
 
   private static final int MIN_LARGE_HOST_CORE_COUNT = 16;
 

@@ -19,9 +19,9 @@ public record RoleCounts(
 
   /**
    * On a shared host, further coordinators add no capacity. Each compiles the same code, and
-   * repeats the others' plans.
+   * repeats the others' plans and fetches; see journal/first-engine-runs.md.
    */
-  private static final int CORES_PER_COORDINATOR = 8;
+  private static final int CORES_PER_COORDINATOR = 16;
 
   /** A relay sends and evaluates on one thread; see journal/tail-latency.md. */
   private static final int CORES_PER_RELAY = 4;
