@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.SearchPattern;
@@ -73,21 +75,25 @@ class WordSearchTest {
   @TempDir Path directory;
   private final Random random = new Random(1);
 
-  @Test
-  void findsTheRowsOfAScanAfterEachCommit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX a ON person (surname); CREATE INDEX b ON person (given_name)",
+        "DROP TABLE person; CREATE TABLE person (surname TEXT, given_name TEXT, _rowid_ TEXT)",
+        "SELECT 1"
+      })
+  void findsTheRowsOfAScanAfterEachCommit(String schemaSql) throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(
             directory,
-            """
-            CREATE TABLE person (surname TEXT, given_name TEXT COLLATE NOCASE, title TEXT);
-            CREATE INDEX person_surname ON person (surname);
-            CREATE INDEX person_given_name ON person (given_name);
-            """,
+            "CREATE TABLE person (surname TEXT, given_name TEXT COLLATE NOCASE, title TEXT);"
+                + schemaSql,
             "tables: all");
     try (DatabaseEvaluator live = new DatabaseEvaluator(catalog);
         SnapshotStore store = openStore()) {
       for (int rowCount : List.of(2, 5, 1000)) {
         insertPersons(rowCount);
+        SqliteFixture.executeSql(directory, "DELETE FROM person WHERE rowid = 2; VACUUM");
         Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
         List<Row> rows = new ArrayList<>();
         catalog.scanTable(0, rows::add);
@@ -115,6 +121,25 @@ class WordSearchTest {
           assertThat(expected.isEmpty() || !isExcluded(snapshot, text, pattern)).isTrue();
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID"})
+  void searchesAColumnWithoutAnIndex(String tableOption) throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE person (surname TEXT, given_name TEXT, title TEXT PRIMARY KEY) %s;
+            WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+            INSERT INTO person SELECT iif(i %% 2, 'Forster ', 'Kant ') || i, 'Georg', i FROM n;
+            """
+                .formatted(tableOption),
+            "tables: all");
+    try (DatabaseEvaluator live = new DatabaseEvaluator(catalog)) {
+      Task task = createTask(catalog.getLayout(), FULL_NAME, "forster");
+      assertThat(Subqueries.runTask(live, task).rows()).hasSize(1_000);
     }
   }
 
@@ -202,7 +227,7 @@ class WordSearchTest {
       for (int index = 0; index < rowCount; index++) {
         Jdbc.queryRows(
             connection,
-            "INSERT INTO person VALUES (?, ?, ?) RETURNING title",
+            "INSERT INTO person VALUES (?, ?, ?) RETURNING surname",
             drawText(),
             drawText(),
             drawText());

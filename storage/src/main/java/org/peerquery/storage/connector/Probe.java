@@ -25,6 +25,10 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     SCAN,
     /** Each stored value of one column, which is the only one selected. Only SQLite gets it. */
     DISTINCT,
+    /** The same for each row, followed by its row id as the next column. Only SQLite gets it. */
+    VALUES_AND_ROW_IDS,
+    /** The rows whose ids are in the one parameter, a JSON array. Only SQLite gets it. */
+    ROW_IDS,
     KEYS,
     /**
      * Text that starts with the one parameter. Only servers get it, and their dialect formats it.
@@ -73,8 +77,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   /** Returns what an index of the column must serve, or null if none can find the rows. */
   public @Nullable IndexUse findRequiredUse() {
     return switch (kind) {
-      case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN, NEGATED_PATTERNS -> null;
-      case KEYS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
+      case SCAN, DISTINCT, VALUES_AND_ROW_IDS, PATTERN, CASELESS_PATTERN, NEGATED_PATTERNS -> null;
+      case KEYS, ROW_IDS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
       case PREFIX, MATCHING_RANGE, PERIOD_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
@@ -88,7 +92,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
 
   public boolean usesIndex(PublishedTable table) {
     IndexUse required = findRequiredUse();
-    return required != null && table.columns().get(column).getIndexUse().includes(required);
+    return kind == Kind.ROW_IDS
+        || (required != null && table.columns().get(column).getIndexUse().includes(required));
   }
 
   public boolean isOrdered() {
@@ -106,6 +111,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   public String formatClauses(PublishedTable table, int keyCount) {
     if (kind == Kind.SCAN) {
       return "";
+    }
+    if (kind == Kind.ROW_IDS) {
+      return " WHERE _rowid_ IN (SELECT value FROM json_each(?))";
     }
     if (kind == Kind.WORDS || kind == Kind.WORD_PART || kind == Kind.NEAR_WORD) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);

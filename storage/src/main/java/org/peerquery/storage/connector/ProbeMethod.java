@@ -60,6 +60,10 @@ public enum ProbeMethod {
     return this == TEXT_LIKE || this == NOCASE_PREFIX || this == TEXT_RANGE || isSnapshot();
   }
 
+  public boolean isSqliteText() {
+    return this == TEXT_RANGE || this == NOCASE_PREFIX || this == TEXT_OR_NUMBER_KEYS;
+  }
+
   public boolean isSnapshot() {
     return this == SNAPSHOT || this == SNAPSHOT_WORDS;
   }

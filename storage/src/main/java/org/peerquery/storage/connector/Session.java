@@ -161,6 +161,11 @@ public interface Session extends AutoCloseable, SqlReader {
     return openCursor(table, columns, probe);
   }
 
+  /** Returns whether {@code table} takes probes of the kind {@link Probe.Kind#ROW_IDS}. */
+  default boolean hasRowIds(PublishedTable table) throws SQLException {
+    return false;
+  }
+
   /** Returns whether the snapshot can validate only a scan of all columns of {@code table}. */
   default boolean requiresFullScans(PublishedTable table) {
     return false;

@@ -2,6 +2,7 @@ package org.peerquery.storage.lookup;
 
 import org.peerquery.model.IndexUse;
 import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.connector.ProbeMethod;
 
 /**
@@ -21,8 +22,9 @@ public record ColumnAccess(int flags) {
   private static final int PATTERNS = 32;
   private static final int RANGES = 64;
   private static final int ORDER = 128;
+  private static final int WORDS = 256;
 
-  static ColumnAccess ofColumn(PublishedColumn column) {
+  static ColumnAccess ofColumn(PublishedTable table, PublishedColumn column) {
     ProbeMethod method = column.probeMethod();
     IndexUse use = column.getIndexUse();
     return new ColumnAccess(
@@ -33,7 +35,8 @@ public record ColumnAccess(int flags) {
             | (method.supportsPrefixes() && use.includes(IndexUse.PREFIX) ? PREFIXES : 0)
             | (method.supportsPatterns() ? PATTERNS : 0)
             | (use == IndexUse.ORDER ? RANGES : 0)
-            | (column.supportsRanges() ? ORDER : 0));
+            | (column.supportsRanges() ? ORDER : 0)
+            | (method.isSqliteText() && !table.isVolatile() ? WORDS : 0));
   }
 
   /** Returns a number that is higher if a lookup of one key reads fewer rows. */
@@ -71,6 +74,11 @@ public record ColumnAccess(int flags) {
   /** Returns whether the engine can sort by the column, with or without an index. */
   public boolean supportsOrder() {
     return (flags & ORDER) != 0;
+  }
+
+  /** Returns whether a dictionary finds the rows with a word, with or without an index. */
+  public boolean hasWordDictionary() {
+    return (flags & WORDS) != 0;
   }
 
   public boolean supportsRanges() {

@@ -8,20 +8,21 @@ import org.peerquery.storage.catalog.Schema;
 public final class IndexLayout {
 
   /** For each table, the flags of each published column, and none for the record column. */
-  private final byte[][] flags;
+  private final short[][] flags;
 
-  private IndexLayout(byte[][] flags) {
+  private IndexLayout(short[][] flags) {
 
     this.flags = flags;
   }
 
   public static IndexLayout ofSchema(Schema schema) {
-    byte[][] flags = new byte[schema.tables().size()][];
+    short[][] flags = new short[schema.tables().size()][];
     for (int table = 0; table < flags.length; table++) {
       List<PublishedColumn> columns = schema.tables().get(table).columns();
-      flags[table] = new byte[columns.size() + 1];
+      flags[table] = new short[columns.size() + 1];
       for (int column = 0; column < columns.size(); column++) {
-        flags[table][column] = (byte) ColumnAccess.ofColumn(columns.get(column)).flags();
+        flags[table][column] =
+            (short) ColumnAccess.ofColumn(schema.tables().get(table), columns.get(column)).flags();
       }
     }
     return new IndexLayout(flags);

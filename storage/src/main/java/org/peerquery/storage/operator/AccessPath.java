@@ -67,7 +67,10 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
         columnIndex,
         domain,
         Math.min(cost, OPEN_RANGE_COST)
-            + (probed && column.isIndexed() ? 0 : UNINDEXED_COST)
+            + ((probed && column.isIndexed())
+                    || (column.hasWordDictionary() && becomesKeys(column, domain))
+                ? 0
+                : UNINDEXED_COST)
             + (fromRequest || uniqueKeys ? 0 : CONSTANT_COST));
   }
 

@@ -89,13 +89,16 @@ public final class TableReader {
 
   /** Plans a scan if {@code path} is null. */
   List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) throws SQLException {
-    return path == null
-        ? List.of(Probe.SCAN)
+    if (path == null) {
+      return List.of(Probe.SCAN);
+    }
+    List<Probe> probes =
+        dictionaries.planProbes(
+            session, schema.tables().get(tableIndex), path.column(), path.domain(), budget);
+    return probes != null
+        ? probes
         : ProbePlanner.planProbes(
-            getColumn(tableIndex, path.column()),
-            path.column(),
-            dictionaries.narrowDomain(
-                session, schema.tables().get(tableIndex), path.column(), path.domain(), budget));
+            getColumn(tableIndex, path.column()), path.column(), path.domain());
   }
 
   Cursor openCursor(int tableIndex, Probe probe, ProbeRowNumbering numbering) throws SQLException {

@@ -1,10 +1,12 @@
 package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,63 +15,73 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.DistinctValues;
 import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
- * Holds the {@link WordDictionary dictionaries} of one state of a live database, which has no word
- * index. The first {@code MATCH} on a column after a commit builds one, in place of the scan that
- * it would need. Thread-safe.
+ * Holds the {@link WordDictionary dictionaries} of a live database, which has no word index. The
+ * first {@code MATCH} on a column after a commit builds one, in place of the scan that it would
+ * need. Thread-safe.
  */
 public final class WordDictionaries {
-  private static final int MAX_TOTAL_BYTES = 16 << 20;
-  private static final int MAX_DICTIONARY_BYTES = MAX_TOTAL_BYTES / 2;
+  private static final long MAX_TOTAL_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 16 << 20, 1 << 30);
+  private static final long MAX_DICTIONARY_BYTES = MAX_TOTAL_BYTES / 2;
 
   /** A read that each search's deadline cuts short would be repeated without end. */
   private static final long SERVER_READ_TIMEOUT_MILLIS = 5_000;
 
+  private static final long FILE_READ_TIMEOUT_MILLIS = 30_000;
+
   /** Bounds the statements of one lookup. */
   private static final int MAX_KEY_COUNT = 16 * Probe.MAX_KEYS;
+
+  private static final int MAX_ROW_ID_COUNT = 1 << 16;
 
   /** {@code tableSql} tells the equal columns of two tables apart. */
   private record ColumnKey(String tableSql, PublishedColumn column) {}
 
-  private final Map<ColumnKey, WordDictionary> dictionaries = new HashMap<>();
+  private record Entry(long stateId, WordDictionary dictionary) {}
+
+  private final Map<ColumnKey, Entry> entries = new HashMap<>();
   private final Set<ColumnKey> oversizedColumns = new HashSet<>();
 
   /** How long a server has last needed, at least, to send each column. */
   private final Map<ColumnKey, Long> readNanos = new ConcurrentHashMap<>();
 
-  private long stateId;
-
-  /** Returns the values of {@code domain} that the open snapshot has, or else {@code domain}. */
-  Domain narrowDomain(
+  /** Returns the probes for the rows in {@code domain}, or null if no dictionary finds them. */
+  @Nullable List<Probe> planProbes(
       Session session, PublishedTable table, int columnIndex, Domain domain, WorkBudget budget)
       throws SQLException {
     if (domain.listRequiredWords().isEmpty() || columnIndex >= table.columns().size()) {
-      return domain;
+      return null;
     }
     PublishedColumn column = table.columns().get(columnIndex);
     ColumnKey key = new ColumnKey(table.fromSql(), column);
     if (column.probeMethod().isSnapshot() || column.type() != ValueType.TEXT || isOversized(key)) {
-      return domain;
+      return null;
     }
     long readStateId = session.findStableStateId(table);
     if (readStateId == 0) {
-      return domain;
+      return null;
     }
-    WordDictionary dictionary = findDictionary(readStateId, key);
-    if (dictionary == null) {
+    Entry entry = findEntry(key);
+    WordDictionary dictionary = entry == null ? null : entry.dictionary;
+    if (entry == null || entry.stateId != readStateId) {
       // After a commit, each waiting search would otherwise use up a time slice of the quick queue.
       budget.requireSlice(session.isEmbedded() ? 0 : readNanos.getOrDefault(key, 0L));
-      if (!session.isEmbedded() && session.findVersion() != null) {
-        budget.setSharedWorkDeadline(Deadline.afterMillis(SERVER_READ_TIMEOUT_MILLIS));
+      if (session.findVersion() != null) {
+        budget.setSharedWorkDeadline(
+            Deadline.afterMillis(
+                session.isEmbedded() ? FILE_READ_TIMEOUT_MILLIS : SERVER_READ_TIMEOUT_MILLIS));
       }
       long startNanos = System.nanoTime();
       try {
-        dictionary = readDictionary(session, table, columnIndex, budget);
+        dictionary = readDictionary(session, table, columnIndex, dictionary, budget);
         readNanos.remove(key);
       } finally {
         budget.setSharedWorkDeadline(null);
@@ -78,49 +90,94 @@ public final class WordDictionaries {
       session.checkSnapshot();
       addDictionary(readStateId, key, dictionary);
     }
-    List<String> texts = dictionary == null ? null : dictionary.findTexts(domain, MAX_KEY_COUNT);
-    return texts == null ? domain : Domain.ofPoints(texts);
+    if (dictionary == null) {
+      return null;
+    }
+    List<Object> keys =
+        dictionary.findKeys(
+            domain, dictionary.hasRowIds() ? MAX_ROW_ID_COUNT : MAX_KEY_COUNT, budget);
+    if (keys == null) {
+      return null;
+    }
+    // One probe returns each of several equal rows once, so that they get their own records.
+    return dictionary.hasRowIds() && !keys.isEmpty()
+        ? List.of(new Probe(Probe.Kind.ROW_IDS, columnIndex, List.of(keys.toString())))
+        : ProbePlanner.planProbes(column, columnIndex, Domain.ofPoints(keys));
   }
 
   /** Returns null if the column's texts exceed {@link #MAX_DICTIONARY_BYTES}. */
   private static @Nullable WordDictionary readDictionary(
-      Session session, PublishedTable table, int columnIndex, WorkBudget budget)
+      Session session,
+      PublishedTable table,
+      int columnIndex,
+      @Nullable WordDictionary previous,
+      WorkBudget budget)
       throws SQLException {
-    WordDictionary.Builder builder = new WordDictionary.Builder();
+    boolean needsRowIds =
+        !table.columns().get(columnIndex).supportsLookups() && session.hasRowIds(table);
+    WordDictionary.Builder builder = new WordDictionary.Builder(previous, needsRowIds);
     boolean isComplete =
-        DistinctValues.visitValues(
-            session,
-            table,
-            columnIndex,
-            budget,
-            value -> {
-              if (value instanceof String text) {
-                builder.addText(text);
-              }
-              return builder.getByteCount() <= MAX_DICTIONARY_BYTES;
-            });
+        needsRowIds
+            ? addRows(session, table, columnIndex, budget, builder)
+            : DistinctValues.visitValues(
+                session, table, columnIndex, budget, value -> addValue(builder, value, 0));
     return isComplete ? builder.buildDictionary() : null;
+  }
+
+  private static boolean addRows(
+      Session session,
+      PublishedTable table,
+      int columnIndex,
+      WorkBudget budget,
+      WordDictionary.Builder builder)
+      throws SQLException {
+    PublishedColumn column = table.columns().get(columnIndex);
+    BitSet columns = new BitSet();
+    columns.set(columnIndex, columnIndex + 2);
+    Probe probe = new Probe(Probe.Kind.VALUES_AND_ROW_IDS, columnIndex, List.of());
+    try (Cursor cursor = session.openCursor(table, columns, probe)) {
+      while (cursor.advanceRow()) {
+        budget.chargeRows(1);
+        Object stored = cursor.readValue(columnIndex);
+        budget.chargeValue(stored);
+        long rowId = (Long) Objects.requireNonNull(cursor.readValue(columnIndex + 1));
+        if (!addValue(builder, column.convertValue(stored), rowId)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns false once the dictionary is too large. */
+  private static boolean addValue(
+      WordDictionary.Builder builder, @Nullable Object value, long rowId) {
+    if (value instanceof String text) {
+      builder.addText(text, rowId);
+    }
+    return builder.getByteCount() <= MAX_DICTIONARY_BYTES;
   }
 
   private synchronized boolean isOversized(ColumnKey key) {
     return oversizedColumns.contains(key);
   }
 
-  private synchronized @Nullable WordDictionary findDictionary(long readStateId, ColumnKey key) {
-    return readStateId == stateId ? dictionaries.get(key) : null;
+  private synchronized @Nullable Entry findEntry(ColumnKey key) {
+    return entries.get(key);
   }
 
   private synchronized void addDictionary(
       long readStateId, ColumnKey key, @Nullable WordDictionary dictionary) {
+    entries.remove(key);
     if (dictionary == null) {
       oversizedColumns.add(key);
       return;
     }
-    long usedBytes = dictionaries.values().stream().mapToLong(WordDictionary::getByteCount).sum();
-    if (readStateId != stateId || usedBytes + dictionary.getByteCount() > MAX_TOTAL_BYTES) {
-      dictionaries.clear();
-      stateId = readStateId;
+    long usedBytes =
+        entries.values().stream().mapToLong(entry -> entry.dictionary.getByteCount()).sum();
+    if (usedBytes + dictionary.getByteCount() > MAX_TOTAL_BYTES) {
+      entries.clear();
     }
-    dictionaries.put(key, dictionary);
+    entries.put(key, new Entry(readStateId, dictionary));
   }
 }

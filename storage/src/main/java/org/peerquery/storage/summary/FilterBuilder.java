@@ -77,7 +77,7 @@ final class FilterBuilder {
     Candidate candidate = candidates.get(key);
     if (candidate == null) {
       if (candidates.size() < MAX_TRACKED_COLUMNS
-          && findFilteredColumn(catalog, catalog.getSchema(), key) != null) {
+          && findFilteredColumn(catalog.getSchema(), key) != null) {
         candidates.put(key, new Candidate());
       }
     } else if (++candidate.lookupCount >= candidate.requiredLookupCount
@@ -145,7 +145,7 @@ final class FilterBuilder {
   static @Nullable BloomFilter buildFilter(
       Catalog catalog, Session session, Version version, Schema schema, long key, WorkBudget budget)
       throws SQLException {
-    PublishedColumn column = findFilteredColumn(catalog, schema, key);
+    PublishedColumn column = findFilteredColumn(schema, key);
     if (column == null) {
       return null;
     }
@@ -167,17 +167,11 @@ final class FilterBuilder {
     thread = null;
   }
 
-  /** A server reads the column with or without an index, and saves a scan for each lookup then. */
-  private static @Nullable PublishedColumn findFilteredColumn(
-      Catalog catalog, Schema schema, long key) {
+  private static @Nullable PublishedColumn findFilteredColumn(Schema schema, long key) {
     int tableIndex = (int) (key >>> Integer.SIZE);
     PublishedTable table =
         tableIndex < schema.tables().size() ? schema.tables().get(tableIndex) : null;
-    return table != null
-            && !table.isVolatile()
-            && (int) key < table.columns().size()
-            && (table.columns().get((int) key).stored().indexed()
-                || !Catalog.isEmbedded(catalog.getConfig()))
+    return table != null && !table.isVolatile() && (int) key < table.columns().size()
         ? table.columns().get((int) key)
         : null;
   }

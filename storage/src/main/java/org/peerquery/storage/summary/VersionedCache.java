@@ -26,8 +26,8 @@ import org.peerquery.storage.scheduler.Threads;
  * that was read into the contents, and no commit can be missed.
  */
 public final class VersionedCache {
-  /** A live database rebuilds its filters after each commit, and so has few. */
-  private static final int MAX_FILTER_COUNT = 12;
+  /** A large live database rebuilds its filters after each commit, and so has few. */
+  private static final int MAX_FILTER_COUNT = 24;
 
   /**
    * What is known about one version of the database.

@@ -211,6 +211,11 @@ public final class OptimisticSession implements Session {
   }
 
   @Override
+  public boolean hasRowIds(PublishedTable table) throws SQLException {
+    return getReader().hasRowIds(table);
+  }
+
+  @Override
   public @Nullable SlowAccess takeSlowAccess() {
     SlowAccess scan = firstScan;
     firstScan = null;

@@ -143,6 +143,19 @@ final class SqliteSession implements AutoCloseable {
     return statement;
   }
 
+  /** A column with that name would hide the row id. */
+  boolean hasRowIds(PublishedTable table) throws SQLException {
+    return !Jdbc.queryRows(
+            getConnection(),
+            """
+            SELECT 1 FROM pragma_table_list t
+            WHERE schema = 'main' AND type = 'table' AND NOT wr AND format('"%w"', name) = ?
+              AND NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE lower(name) = '_rowid_')
+            """,
+            table.fromSql())
+        .isEmpty();
+  }
+
   static boolean isLockConflict(SQLException failure) {
     return (failure.getErrorCode() & PRIMARY_CODE_MASK) == SQLiteErrorCode.SQLITE_BUSY.code;
   }
@@ -226,6 +239,10 @@ final class SqliteSession implements AutoCloseable {
           + table.columns().get(probe.column()).stored().readSql()
           + " COLLATE BINARY FROM "
           + table.fromSql();
+    }
+    if (probe.kind() == Probe.Kind.VALUES_AND_ROW_IDS) {
+      return "SELECT %s, _rowid_ FROM %s"
+          .formatted(table.columns().get(probe.column()).stored().readSql(), table.fromSql());
     }
     String select = table.formatSelect(columns);
     if (probe.kind() == Probe.Kind.KEYS
