@@ -533,6 +533,14 @@ components:
               timeout_ms: {type: integer, default: 5000}
               version: {type: integer}
               coverage: {type: string, enum: [full, compact, reference], default: full}
+              export:
+                type: object
+                description: Asks /v1/query for one page of an export. `peerquery export` is its client.
+                required: [row_count]
+                properties:
+                  row_count: {type: integer, description: About how many rows to read from the members.}
+                  cursor: {type: string, description: "One of an earlier page's `next`. Pass that page's `version` too."}
+                  peers: {type: array, items: {type: string}, description: "Without a cursor, the members to start. Default: all."}
   responses:
     Object:
       description: A JSON object.
@@ -578,6 +586,19 @@ components:
         data_version: {type: integer, description: Fixes the snapshot of every snapshot member.}
         columns: {$ref: "#/components/schemas/Strings"}
         rows: {type: array, items: {type: array}}
+        export:
+          type: object
+          description: >-
+            Marks one page of an export; without it, the answer is whole. The client unites all pages, removes duplicate and
+            subsumed rows, and applies `order`, `offset` and `limit`. Only the first page's `covered` has a meaning.
+          properties:
+            next: {type: array, items: {type: object}, description: The `peer` and `cursor` of each further page.}
+            snapshots: {type: object, description: The id of each snapshot member's rows. Pages with different ids must not be mixed.}
+            separable: {type: boolean, description: "Whether each row follows from each of its sources alone, so that one member can be read again."}
+            changed_peer: {type: string, description: A live member that may have committed since its last page.}
+            order: {type: array, items: {type: object}, description: The `column` index and `descending` of each sort key.}
+            offset: {type: integer}
+            limit: {type: integer}
         limit_reached: {type: boolean, description: "True if LIMIT has cut off rows that follow those of the answer. Otherwise absent."}
         sources: {$ref: "#/components/schemas/StringLists"}
         full_names: {type: object, additionalProperties: {type: string}, description: The full name of each source and each unreached peer that has one.}

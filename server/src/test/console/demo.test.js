@@ -1,5 +1,6 @@
 /** The console against the demo's real peers. The tests share them, so the last one kills a peer. */
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import {
@@ -52,6 +53,11 @@ function downloadByCommand(format, sql, param) {
   return runPeerquery("query", ...options, "--params", JSON.stringify([param]), sql).catch(
     (error) => (error.code === PARTIAL_EXIT_STATUS ? error.stdout : Promise.reject(error)),
   );
+}
+
+/** @param {string} csv */
+function removeTime(csv) {
+  return csv.replace(/"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ"/, "TIME");
 }
 
 test("the public page runs a saved search without a token", async (context) => {
@@ -186,7 +192,7 @@ test("stored text stays text, and 64-bit integers stay exact", async (context) =
     text,
     /^\uFEFF"title".*"'=1\+1","9007199254740992","jena","Jena Faculty Records","complete"/s,
   );
-  assert.equal(text.slice(1), await downloadByCommand("csv", sql, param));
+  assert.equal(removeTime(text.slice(1)), removeTime(await downloadByCommand("csv", sql, param)));
 
   const skip = !findOptionalProgram("soffice") && "soffice is not on PATH";
   await context.test("LibreOffice Calc evaluates no cell of the download", { skip }, async () => {
@@ -220,7 +226,7 @@ test("an answer says when its LIMIT has cut off rows, and only then", async (con
   await waitForText(page, "ends at its LIMIT of 3 rows");
   const csv = (await downloadFile(page, "CSV")).text;
   assert.equal(csv.match(/,"true",/g)?.length, 3);
-  assert.equal(csv.slice(1), await downloadByCommand("csv", sql, "3"));
+  assert.equal(removeTime(csv.slice(1)), removeTime(await downloadByCommand("csv", sql, "3")));
   const { rows } = JSON.parse(await downloadByCommand("json", sql, "300"));
   await page.getByLabel("Parameter 1").fill(String(rows.length));
   await page.keyboard.press("Enter");
@@ -339,13 +345,15 @@ test("a partial answer says so in the page, the picture and the downloads", asyn
   const emptyCsv = (await downloadFile(emptyPage, "CSV")).text.slice(1);
   assert.match(
     emptyCsv,
-    /\n,"","","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]"\r\n$/,
+    /\n,"","","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]","bonn","20.*Z","bonn, .*, weimar","","[0-9a-f]{64}"\r\n$/,
   );
-  assert.equal(emptyCsv, await downloadByCommand("csv", sql, param));
+  assert.equal(removeTime(emptyCsv), removeTime(await downloadByCommand("csv", sql, param)));
   for (const json of [
     (await downloadFile(emptyPage, "JSON")).text,
     await downloadByCommand("json", sql, param),
   ]) {
-    assert.deepEqual(JSON.parse(json).query, { sql, params: [param] });
+    const { query, asking_peer, sha256 } = JSON.parse(json);
+    assert.deepEqual([query, asking_peer], [{ sql, params: [param] }, "bonn"]);
+    assert.equal(sha256, createHash("sha256").update('"title"\r\n').digest("hex"));
   }
 });

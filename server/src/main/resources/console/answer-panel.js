@@ -9,7 +9,7 @@ import {
   createToolbar,
   createWarningBoxes,
 } from "./dom.js";
-import { downloadCsv, downloadJson } from "./downloads.js";
+import { createCitation, downloadCsv, downloadJson } from "./downloads.js";
 import { formatLink } from "./links.js";
 import { hasZeroLimit } from "./parameters.js";
 import { createResultTable } from "./result-table.js";
@@ -136,16 +136,17 @@ export function createAnswerPanel(session, errorView) {
       answer.rows.length === 0 && hasZeroLimit(query)
         ? createNote("LIMIT 0 allows no row.")
         : table.element;
+    const citation = createCitation(query, session.name);
     const linkArea = createElement("div");
     const toolbar = createToolbar(
       createButton("Download CSV", () =>
         downloadCsv(
-          query,
+          citation,
           answer,
           table.getRowOrder().flatMap((index) => rowIndexes[index]),
         ),
       ),
-      createButton("Download JSON", () => downloadJson(query, answer)),
+      createButton("Download JSON", () => downloadJson(citation, answer)),
       createButton("Copy link", () =>
         copyLink(formatLink({ ...link, version: answer.version }), linkArea),
       ),

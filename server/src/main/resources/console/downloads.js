@@ -21,13 +21,43 @@ const PROVENANCE_COLUMNS = [
   "(unreached)",
   "(query)",
   "(parameters)",
+  "(asking peer)",
+  "(retrieved at)",
+  "(covered)",
+  "(excluded)",
+  "(sha256)",
 ];
+
+/** @typedef {{query: Query, asking_peer: string, retrieved_at: string}} Citation */
+
+/** @param {Query} query @param {string} askingPeer @returns {Citation} */
+export function createCitation({ sql, params }, askingPeer) {
+  const time = new Date().toISOString().replace(/\.\d+/, "");
+  return { query: { sql, params }, asking_peer: askingPeer, retrieved_at: time };
+}
+
+/** @param {Cell[][]} records */
+function formatCsv(records) {
+  return records.map((record) => `${record.map(formatCsvCell).join(",")}\r\n`).join("");
+}
+
+/**
+ * Returns the SHA-256 of the CSV of the answer's own columns. A browser computes none on a page that
+ * is neither HTTPS nor on loopback.
+ * @param {Answer} answer @param {Cell[][]} rows
+ */
+async function computeDigest(answer, rows) {
+  if (!isSecureContext) return null;
+  const bytes = new TextEncoder().encode(formatCsv([answer.columns, ...rows]));
+  const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
+  return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
 
 /**
  * Only the first row gets the long cells. An empty answer gets one row without a source.
- * @param {Query} query @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order
+ * @param {Citation} citation @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order
  */
-export function downloadCsv(query, answer, rowOrder) {
+export async function downloadCsv(citation, answer, rowOrder) {
   const rows = rowOrder.map((index) => [
     ...answer.rows[index],
     answer.sources[index].join(", "),
@@ -42,20 +72,27 @@ export function downloadCsv(query, answer, rowOrder) {
   ];
   const longCells = [
     answer.unreached.map(({ peer, reason }) => `${peer} (${reason})`).join(", "),
-    query.sql,
-    JSON.stringify(query.params),
+    citation.query.sql,
+    JSON.stringify(citation.query.params),
+    citation.asking_peer,
+    citation.retrieved_at,
+    answer.covered.map(({ peer }) => peer).join(", "),
+    (answer.excluded ?? []).flatMap(({ peers }) => peers).join(", "),
+    await computeDigest(
+      answer,
+      rowOrder.map((index) => answer.rows[index]),
+    ),
   ];
   const emptyCells = longCells.map(() => null);
   const records = [
     [...answer.columns, ...PROVENANCE_COLUMNS],
     ...rows.map((row, index) => [...row, ...shortCells, ...(index === 0 ? longCells : emptyCells)]),
   ];
-  const lines = records.map((record) => `${record.map(formatCsvCell).join(",")}\r\n`);
-  saveFile(answer, "csv", new Blob([BYTE_ORDER_MARK, lines.join("")], { type: "text/csv" }));
+  saveFile(answer, "csv", new Blob([BYTE_ORDER_MARK, formatCsv(records)], { type: "text/csv" }));
 }
 
-/** Saves the response with its paths in full. @param {Query} query @param {Answer} answer */
-export function downloadJson({ sql, params }, answer) {
+/** Saves the response with its paths in full. @param {Citation} citation @param {Answer} answer */
+export async function downloadJson(citation, answer) {
   const { path_tree: tree, ...fields } = answer;
   /** @param {PeerCoverage} entry */
   const expandPaths = (entry) => ({
@@ -63,7 +100,8 @@ export function downloadJson({ sql, params }, answer) {
     paths: entry.paths.map((path) => listPathMappings(tree, path)),
   });
   const json = formatExactJson({
-    query: { sql, params },
+    ...citation,
+    sha256: await computeDigest(answer, answer.rows),
     ...fields,
     unreached: answer.unreached.map(expandPaths),
     covered: answer.covered.map(expandPaths),

@@ -12,6 +12,7 @@ import org.peerquery.cli.mapping.MappingCommand;
 import org.peerquery.cli.mapping.NetworkCommand;
 import org.peerquery.cli.peer.PeerCommand;
 import org.peerquery.cli.query.ExplainCommand;
+import org.peerquery.cli.query.ExportCommand;
 import org.peerquery.cli.query.QueryCommand;
 import org.peerquery.cli.query.ReferenceCommand;
 import org.peerquery.cli.query.TraceCommand;
@@ -44,6 +45,7 @@ public final class Main {
           ReferenceCommand.class,
           ExplainCommand.class,
           TraceCommand.class,
+          ExportCommand.class,
           LayoutCommand.class,
           StatusCommand.class,
           PeerCommand.class,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,8 @@ import org.peerquery.cluster.ClusterInitializer;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
 import org.peerquery.dispatch.DispatchMode;
+import org.peerquery.export.Export;
+import org.peerquery.model.Json;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.NetworkDirectory;
 
@@ -57,7 +61,21 @@ class CaseNetworkTest {
                         assertSources(query, answer);
                         assertExclusions(caseFile, query, answer);
                       }
+                      CaseFile.CaseQuery first = caseFile.queries().getFirst();
+                      first.assertJsonRows(exportRows(first));
                     }));
+  }
+
+  /** Reads at most three rows for each page. */
+  private JsonNode exportRows(CaseFile.CaseQuery query) throws Exception {
+    ObjectNode request = Json.MAPPER.createObjectNode().put("sql", query.sql());
+    request.put("timeout_ms", 30_000).set("params", Json.MAPPER.valueToTree(query.params()));
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    try (Export export = new Export(cluster.getClient(query.peer()), request, 3, _ -> {})) {
+      export.readPages();
+      assertThat(export.visitRows(row -> rows.addArray().addAll(row)).path("unreached")).isEmpty();
+    }
+    return rows;
   }
 
   private static void assertSources(CaseFile.CaseQuery query, JsonNode answer) {

@@ -38,7 +38,7 @@ interface JsonFragment {
                   ErrorCode.TOO_LARGE,
                   "the response exceeds "
                       + (MAX_BYTES >> 20)
-                      + " MiB; select fewer columns, or read it in parts with LIMIT and OFFSET");
+                      + " MiB; select fewer rows or columns, or use 'peerquery export'");
             }
             super.write(source, offset, length);
           }

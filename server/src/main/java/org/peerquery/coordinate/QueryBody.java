@@ -10,10 +10,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.coverage.CoverageForm;
+import org.peerquery.execute.ExportRequest;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
@@ -30,7 +33,8 @@ record QueryBody(
     long timeoutMillis,
     OptionalLong version,
     CoverageForm coverageForm,
-    List<@Nullable Object> row) {
+    List<@Nullable Object> row,
+    @Nullable ExportRequest export) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
 
@@ -46,12 +50,13 @@ record QueryBody(
       long timeoutMillis,
       OptionalLong version,
       CoverageForm coverageForm) {
-    this(sql, params, timeoutMillis, version, coverageForm, List.of());
+    this(sql, params, timeoutMillis, version, coverageForm, List.of(), null);
   }
 
   /** Reads a field whose value is null as absent. */
   static QueryBody parseBody(byte[] body) {
     String sql = null;
+    ExportRequest export = null;
     List<@Nullable Object> params = List.of();
     List<@Nullable Object> row = List.of();
     long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
@@ -68,6 +73,7 @@ record QueryBody(
           case "sql" -> sql = readSql(json);
           case "params" -> params = readParams(json);
           case "row" -> row = readRow(json);
+          case "export" -> export = readExport(json);
           case "timeout_ms" -> timeoutMillis = readInteger(json, 1, MAX_TIMEOUT_MILLIS);
           case "version" -> version = OptionalLong.of(readInteger(json, 0, Long.MAX_VALUE));
           case "coverage" -> coverageForm = CoverageForm.parseForm(json.getText());
@@ -75,14 +81,14 @@ record QueryBody(
               throw createError(
                   "unknown field '"
                       + field
-                      + "'; the fields are sql, params, timeout_ms, version, coverage and, for a trace, row");
+                      + "'; the fields are sql, params, timeout_ms, version, coverage, export and, for a trace, row");
         }
       }
       if (sql == null || json.nextToken() != null) {
         throw createError(
             "the body must be one JSON object with the field sql, such as {\"sql\": \"SELECT ...\"}");
       }
-      return new QueryBody(sql, params, timeoutMillis, version, coverageForm, row);
+      return new QueryBody(sql, params, timeoutMillis, version, coverageForm, row, export);
     } catch (IOException | NumberFormatException | ArithmeticException e) {
       throw createError(
           "the body is not valid JSON: "
@@ -111,6 +117,35 @@ record QueryBody(
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  private static ExportRequest readExport(JsonParser json) throws IOException {
+    int rowCount = 0;
+    Set<String> peers = null;
+    String cursor = null;
+    boolean isValid = json.currentToken() == JsonToken.START_OBJECT;
+    while (isValid && json.nextToken() == JsonToken.FIELD_NAME) {
+      String field = json.currentName();
+      JsonToken token = json.nextToken();
+      if (field.equals("row_count")) {
+        rowCount = (int) readInteger(json, 1, Integer.MAX_VALUE);
+      } else if (field.equals("cursor") && token == JsonToken.VALUE_STRING) {
+        cursor = json.getText();
+      } else if (field.equals("peers") && token == JsonToken.START_ARRAY) {
+        peers = new HashSet<>();
+        while (json.nextToken() == JsonToken.VALUE_STRING) {
+          peers.add(json.getText());
+        }
+        isValid = json.currentToken() == JsonToken.END_ARRAY;
+      } else {
+        isValid = false;
+      }
+    }
+    if (!isValid || rowCount == 0) {
+      throw createError(
+          "export must be an object with row_count, and may have a cursor or an array of peers");
+    }
+    return new ExportRequest(rowCount, peers, cursor);
   }
 
   private static String readSql(JsonParser json) throws IOException {

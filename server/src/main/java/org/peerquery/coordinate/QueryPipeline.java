@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -8,6 +9,8 @@ import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionPermit;
+import org.peerquery.execute.ExportPage;
+import org.peerquery.execute.ExportRequest;
 import org.peerquery.execute.QueryExecutor;
 import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
@@ -100,7 +103,12 @@ final class QueryPipeline {
       boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
       boolean isDelayed = QueryBudget.isDelayed(deadline, call.body().timeoutMillis());
       String client = Askers.formatAsker(asker, call.request().clientId());
-      Answer answer = executor.executeQuery(view, client, query, plan, deadline, permit);
+      ExportRequest export = call.body().export();
+      ExportPage page =
+          export == null || call.request().kind() != QueryRequest.Kind.QUERY
+              ? null
+              : ExportPage.planPage(query, export);
+      Answer answer = executor.executeQuery(view, client, query, plan, page, deadline, permit);
       checkNotCancelled(deadline);
       boolean hasTimeout = answer.unreached().containsValue(UnreachedReason.TIMEOUT);
       boolean hasIncompletePlan = answer.unreached().containsValue(UnreachedReason.REWRITING_LIMIT);
@@ -120,6 +128,7 @@ final class QueryPipeline {
                     client,
                     probe,
                     new Planner().planQuery(subgraph, peer, probe, deadline),
+                    null,
                     deadline,
                     permit);
         return TraceWriter.writeTrace(
@@ -135,9 +144,8 @@ final class QueryPipeline {
               query,
               plan,
               answer,
-              answer.warnings().isEmpty()
-                  ? warnings
-                  : Stream.concat(warnings.stream(), answer.warnings().stream()).toList());
+              addWarnings(warnings, query, answer, export != null),
+              page == null ? null : new ExportWriter(page, view.manifests()));
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;
@@ -185,6 +193,19 @@ final class QueryPipeline {
             plan.goalPlans().values().stream().flatMap(goalPlan -> goalPlan.warnings().stream()))
         .distinct()
         .toList();
+  }
+
+  private static List<String> addWarnings(
+      List<String> planWarnings, Query query, Answer answer, boolean isExport) {
+    List<String> warnings = new ArrayList<>(planWarnings);
+    warnings.addAll(answer.warnings());
+    if (!isExport && answer.unreached().containsValue(UnreachedReason.ROW_LIMIT)) {
+      warnings.add(
+          ExportPage.allowsPages(query)
+              ? "more rows match than one answer can hold; add a filter, or get them all with 'peerquery export'"
+              : "more rows match than can be counted or ranked; add a filter, or get the plain rows with 'peerquery export'");
+    }
+    return warnings;
   }
 
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {

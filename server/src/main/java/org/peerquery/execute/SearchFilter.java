@@ -41,6 +41,20 @@ final class SearchFilter {
       SourcedRows candidates,
       SourcedRows target,
       Runnable deadlineCheck) {
+    addMatches(query, input, candidates, target, deadlineCheck);
+    List<Row> rows = Subsumption.removeSubsumed(target.getRows(), deadlineCheck);
+    return RelevanceOrder.sortRows(query, rows, deadlineCheck).stream()
+        .map(row -> new SourcedRow(row, target.getSources(row)))
+        .toList();
+  }
+
+  /** Only fills {@code target}. */
+  static void addMatches(
+      Query query,
+      SearchInput input,
+      SourcedRows candidates,
+      SourcedRows target,
+      Runnable deadlineCheck) {
     int columnCount = query.columnNames().size();
     int branchCount = input.testsByBranch().size();
     for (int branch = 0; branch < branchCount; branch++) {
@@ -58,10 +72,6 @@ final class SearchFilter {
           .mapToObj(rows::get)
           .forEach(row -> target.addRow(row.getPrefix(columnCount), candidates.getSources(row)));
     }
-    List<Row> rows = Subsumption.removeSubsumed(target.getRows(), deadlineCheck);
-    return RelevanceOrder.sortRows(query, rows, deadlineCheck).stream()
-        .map(row -> new SourcedRow(row, target.getSources(row)))
-        .toList();
   }
 
   /** Returns the indexes of the matching {@code rows}. */

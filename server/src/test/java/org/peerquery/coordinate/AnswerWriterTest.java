@@ -352,7 +352,8 @@ final class AnswerWriterTest {
                   List.of("a", "b", "c", "d", "e"), List.of(), List.of(), OptionalLong.empty(), 0),
               plan,
               answer,
-              List.of());
+              List.of(),
+              null);
       return Messages.parseMessage(
           QueryReply.parser(),
           new ForwardedQuery(call, false, responseWriter.getNames().getId()).encodeReply(reply));

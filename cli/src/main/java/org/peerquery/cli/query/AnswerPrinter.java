@@ -36,7 +36,7 @@ public final class AnswerPrinter {
         "status: %s, version: %s, rows: %s, peers covered: %s, unreached: %s%s%n",
         answer.path("status").asText(),
         answer.path("version").asText(),
-        answer.path("rows").size(),
+        answer.path("row_count").asLong(answer.path("rows").size()),
         answer.path("covered").size(),
         answer.path("unreached").size(),
         excludedCount > 0 ? ", excluded: " + excludedCount : "");

@@ -5,7 +5,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,24 +52,65 @@ final class CsvPrinter {
           "(limit reached)",
           "(unreached)",
           "(query)",
-          "(parameters)");
+          "(parameters)",
+          "(asking peer)",
+          "(retrieved at)",
+          "(covered)",
+          "(excluded)",
+          "(sha256)");
 
-  private CsvPrinter() {}
+  private final MessageDigest digest;
+  private final CsvWriter writer;
 
-  static void printCsv(JsonNode answer, PrintWriter out) throws IOException {
-    CsvWriter writer = CsvWriter.builder().quoteStrategy(QUOTE_NON_NULL).build(out);
-    printCsvRecord(writer, answer.path("columns"));
-    for (JsonNode row : answer.path("rows")) {
-      printCsvRecord(writer, row);
+  CsvPrinter(Writer out) {
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
     }
+    Writer digestWriter =
+        new OutputStreamWriter(
+            new DigestOutputStream(OutputStream.nullOutputStream(), digest),
+            StandardCharsets.UTF_8);
+    Writer both =
+        new Writer() {
+          @Override
+          public void write(char[] characters, int offset, int length) throws IOException {
+            digestWriter.write(characters, offset, length);
+            out.write(characters, offset, length);
+          }
+
+          @Override
+          public void flush() throws IOException {
+            digestWriter.flush();
+            out.flush();
+          }
+
+          @Override
+          public void close() {}
+        };
+    writer = CsvWriter.builder().quoteStrategy(QUOTE_NON_NULL).build(both);
+  }
+
+  /** Returns the result of {@link #finishCsv}. */
+  static String printCsv(JsonNode answer, Writer out) throws IOException {
+    CsvPrinter printer = new CsvPrinter(out);
+    printer.printRecord(answer.path("columns"));
+    answer.path("rows").forEach(printer::printRecord);
+    return printer.finishCsv();
+  }
+
+  /** Flushes the output, and returns its SHA-256 in hexadecimal. */
+  String finishCsv() throws IOException {
     writer.flush();
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   /**
-   * Returns a copy of an answer with more columns; {@code statement} has its sql and params. Only
-   * the first row gets the long cells. An empty answer gets one row without a source.
+   * Returns a copy of an answer with more columns. Only the first row gets the long cells. An empty
+   * answer gets one row without a source.
    */
-  static JsonNode addProvenance(JsonNode original, JsonNode statement) throws IOException {
+  static JsonNode addProvenance(JsonNode original, Citation citation) throws IOException {
     JsonNode answer = original.deepCopy();
     ArrayNode rows = answer.withArrayProperty("rows");
     if (rows.isEmpty()) {
@@ -87,16 +135,26 @@ final class CsvPrinter {
       row.add(answer.get("status")).add(answer.get("version")).add(answer.get("data_version"));
       row.add(answer.path("limit_reached").asBoolean());
       if (index == 0) {
-        row.add(unreached).add(statement.get("sql"));
-        row.add(Json.MAPPER.writeValueAsString(statement.get("params")));
-      } else {
-        row.addNull().addNull().addNull();
+        row.add(unreached).add(citation.query().get("sql"));
+        row.add(Json.MAPPER.writeValueAsString(citation.query().get("params")));
+        row.add(citation.askingPeer()).add(citation.retrievedAt());
+        row.add(String.join(", ", answer.path("covered").findValuesAsText("peer")));
+        row.add(
+            answer
+                .path("excluded")
+                .valueStream()
+                .flatMap(group -> AnswerPrinter.listTexts(group.path("peers")).stream())
+                .collect(Collectors.joining(", ")));
+        row.add(citation.sha256());
+      }
+      while (row.size() < answer.path("columns").size()) {
+        row.addNull();
       }
     }
     return answer;
   }
 
-  private static void printCsvRecord(CsvWriter writer, JsonNode cells) {
+  void printRecord(Iterable<JsonNode> cells) {
     CsvWriter.CsvWriterRecord record = writer.writeRecord();
     for (JsonNode cell : cells) {
       record.writeField(

@@ -3,6 +3,7 @@ package org.peerquery.cli.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.Writer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
@@ -43,7 +44,7 @@ public final class QueryCommand extends ClientCommand {
   @Option(
       names = "--provenance",
       description =
-          "Adds the query to json. Adds columns to csv: the sources, the status, both versions, the query and the unreached peers.")
+          "Adds what a citation needs to json or csv: the query, the asking peer, the time, both versions, the coverage and a digest.")
   boolean printsProvenance;
 
   @Override
@@ -59,13 +60,19 @@ public final class QueryCommand extends ClientCommand {
     }
     String response = client.postForText("/v1/query", request);
     boolean isComplete = readStatus(response).equals("complete");
-    JsonNode statement = printsProvenance ? request.retain("sql", "params") : null;
+    Citation citation =
+        printsProvenance
+            ? Citation.createCitation(
+                request,
+                Citation.fetchPeerName(client),
+                CsvPrinter.printCsv(Json.MAPPER.readTree(response), Writer.nullWriter()))
+            : null;
     switch (format) {
       case JSON ->
           getOut()
               .println(
-                  statement == null ? response.stripTrailing() : addQuery(response, statement));
-      case CSV -> printCsv(Json.MAPPER.readTree(response), statement);
+                  citation == null ? response.stripTrailing() : addCitation(response, citation));
+      case CSV -> printCsv(Json.MAPPER.readTree(response), citation);
       case TABLE -> printTable(Json.MAPPER.readTree(response));
     }
     return isComplete ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
@@ -76,17 +83,15 @@ public final class QueryCommand extends ClientCommand {
     return String.valueOf(Json.MAPPER.readValue(response, AnswerStatus.class).status());
   }
 
-  /** Inserts the field without parsing {@code response}, which is a JSON object. */
-  private static String addQuery(String response, JsonNode statement) throws IOException {
-    return "{\"query\":"
-        + Json.MAPPER.writeValueAsString(statement)
-        + ","
-        + response.strip().substring(1);
+  /** Inserts the fields without reformatting {@code response}, which is a JSON object. */
+  private static String addCitation(String response, Citation citation) throws IOException {
+    String fields = Json.MAPPER.writeValueAsString(citation.createFields());
+    return fields.substring(0, fields.length() - 1) + "," + response.strip().substring(1);
   }
 
-  private void printCsv(JsonNode answer, @Nullable JsonNode statement) throws IOException {
+  private void printCsv(JsonNode answer, @Nullable Citation citation) throws IOException {
     CsvPrinter.printCsv(
-        statement == null ? answer : CsvPrinter.addProvenance(answer, statement), getOut());
+        citation == null ? answer : CsvPrinter.addProvenance(answer, citation), getOut());
     AnswerPrinter.printStatus(answer, getErr());
   }
 

@@ -24,10 +24,19 @@ final class QueryOptions {
   @Option(
       names = "--timeout-ms",
       paramLabel = "N",
-      description = "Returns a partial answer after N milliseconds. Default: ${DEFAULT-VALUE}.")
-  long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
+      description =
+          "A peer that has not replied after N milliseconds is unreached. Default: ${DEFAULT-VALUE}.")
+  long timeoutMillis;
 
   @Mixin GraphVersionOption graphVersion = new GraphVersionOption();
+
+  QueryOptions() {
+    this(DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  QueryOptions(long defaultTimeoutMillis) {
+    timeoutMillis = defaultTimeoutMillis;
+  }
 
   /** The peer refuses a value outside of its range at once. */
   Duration getTimeout() {
