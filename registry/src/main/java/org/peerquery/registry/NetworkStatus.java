@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 
 /**
  * The health of the whole network, as the voters that answered know it.
@@ -109,6 +110,8 @@ public record NetworkStatus(List<MemberStatus> members) {
                     role.getWireName()));
       }
     }
+    addSiteWarning(warnings, Role.VOTER, (countHolders(Role.VOTER) + 1) / 2, 3);
+    addSiteWarning(warnings, Role.COORDINATOR, countHolders(Role.COORDINATOR), 2);
     addWarning(
         warnings,
         "members that are down",
@@ -136,6 +139,30 @@ public record NetworkStatus(List<MemberStatus> members) {
             .filter(problem -> problem.state() == MappingProblem.State.BROKEN)
             .map(MappingProblem::mapping));
     return warnings;
+  }
+
+  /**
+   * Warns of a site with {@code criticalCount} holders, if the network has the {@code minSiteCount}
+   * sites and holders to avoid that.
+   */
+  private void addSiteWarning(
+      List<String> warnings, Role role, long criticalCount, int minSiteCount) {
+    List<Member> all = members.stream().map(MemberStatus::member).toList();
+    List<Member> holders = all.stream().filter(member -> member.hasRole(role)).toList();
+    if (Math.min(holders.size(), Sites.countSites(all)) >= minSiteCount) {
+      holders.stream()
+          .filter(holder -> Sites.countColocated(holders, holder) >= criticalCount)
+          .findFirst()
+          .ifPresent(
+              holder ->
+                  warnings.add(
+                      "site '%s' has %d of %d %ss, so its loss stops queries; approve volunteers at other sites"
+                          .formatted(
+                              holder.offer().site(),
+                              Sites.countColocated(holders, holder),
+                              holders.size(),
+                              role.getWireName())));
+    }
   }
 
   private static void addWarning(List<String> warnings, String label, Stream<String> names) {

@@ -11,9 +11,11 @@ import org.peerquery.proto.TransportProto;
  * @param roles the roles that it volunteers for
  * @param contact how to reach its administrator; empty if it names nobody
  * @param fullName the name of its institution; empty if it gives none
+ * @param site the name that it shares with the members that can fail with it; empty if it gives
+ *     none
  */
-public record Offer(Set<Role> roles, String contact, String fullName) {
-  public static final Offer NONE = new Offer(Set.of(), "", "");
+public record Offer(Set<Role> roles, String contact, String fullName, String site) {
+  public static final Offer NONE = new Offer(Set.of(), "", "", "");
 
   public Offer {
     roles = Set.copyOf(roles);
@@ -23,14 +25,18 @@ public record Offer(Set<Role> roles, String contact, String fullName) {
     return new Offer(
         settings.roleNames().stream().map(Role::parseRole).collect(Collectors.toSet()),
         settings.contact(),
-        settings.fullName());
+        settings.fullName(),
+        settings.site());
   }
 
   public static Offer fromProto(TransportProto.Offer offer) {
     return offer.getSerializedSize() == 0
         ? NONE
         : new Offer(
-            Member.decodeRoles(offer.getRolesList()), offer.getContact(), offer.getFullName());
+            Member.decodeRoles(offer.getRolesList()),
+            offer.getContact(),
+            offer.getFullName(),
+            offer.getSite());
   }
 
   public TransportProto.Offer toProto() {
@@ -38,6 +44,7 @@ public record Offer(Set<Role> roles, String contact, String fullName) {
         .addAllRoles(Member.encodeRoles(roles))
         .setContact(contact)
         .setFullName(fullName)
+        .setSite(site)
         .build();
   }
 }

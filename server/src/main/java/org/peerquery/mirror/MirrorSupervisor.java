@@ -101,7 +101,7 @@ final class MirrorSupervisor {
     List<String> assigned = listMirrorsWithinTarget(manifest.mirrors());
     List<String> lost = listLostMirrors(manifest, assigned, earlierDeadlines);
     int neededCount = manifest.mirrors().targetCount() - assigned.size() + lost.size();
-    for (String added : chooser.chooseMirrors(target, assigned, neededCount)) {
+    for (String added : chooser.chooseMirrors(target, assigned, lost, neededCount)) {
       // A lost mirror may still return, so it stays until there is a replacement.
       if (assigned.size() >= manifest.mirrors().targetCount()) {
         LOGGER.info(
@@ -110,6 +110,9 @@ final class MirrorSupervisor {
       }
       assigned.add(added);
       neededCount--;
+    }
+    if (neededCount == 0 && localName.equals(manifest.member())) {
+      moveMirror(target, assigned);
     }
     List<String> holders = manifest.mirrors().holders();
     if (!holders.isEmpty()
@@ -128,6 +131,20 @@ final class MirrorSupervisor {
               + " mirrors, and no running member has "
               + manifest.byteCount()
               + " bytes of free mirror_capacity");
+    }
+  }
+
+  /** Replaces one of {@code assigned} by a member elsewhere, if all are at the owner's site. */
+  private void moveMirror(SnapshotFetcher.Target target, List<String> assigned) {
+    if (chooser.sharesOneSite(target, assigned) && chooser.hasRemoteCandidate(target, assigned)) {
+      List<String> chosen = chooser.chooseMirrors(target, assigned, List.of(), 1);
+      if (!chosen.isEmpty() && !chooser.sharesOneSite(target, chosen)) {
+        LOGGER.info(
+            "Replacing mirror '{}' by '{}', which is at another site",
+            assigned.getLast(),
+            chosen.getFirst());
+        assigned.set(assigned.size() - 1, chosen.getFirst());
+      }
     }
   }
 

@@ -104,6 +104,7 @@ final class SnapshotStager {
         chooser.chooseMirrors(
             new SnapshotFetcher.Target(owner, snapshot.getId(), snapshot.getByteCount()),
             mirrors,
+            List.of(),
             allowed.count() - mirrors.size()));
     return List.copyOf(mirrors);
   }

@@ -91,6 +91,7 @@ final class NetworkStatusRoutes {
     }
     json.writeStringField("release", status.release());
     json.writeStringField("contact", member.offer().contact());
+    json.writeStringField("site", member.offer().site());
     writeStrings(json, "roles", Role.listWireNames(member.roles()));
     writeStrings(json, "offered_roles", Role.listWireNames(member.offer().roles()));
     writeStrings(json, "unapproved_roles", Role.listWireNames(status.listUnapprovedRoles()));

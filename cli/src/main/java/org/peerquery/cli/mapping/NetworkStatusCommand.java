@@ -28,7 +28,14 @@ final class NetworkStatusCommand extends ClientCommand {
     TextTable table =
         new TextTable(
             List.of(
-                "member", "state", "last_contact", "roles", "volunteers_as", "release", "contact"));
+                "member",
+                "state",
+                "last_contact",
+                "roles",
+                "volunteers_as",
+                "release",
+                "contact",
+                "site"));
     network.path("members").forEach(member -> table.addRow(listCells(member)));
     table.printTo(getOut());
     for (JsonNode role : network.path("roles")) {
@@ -74,7 +81,8 @@ final class NetworkStatusCommand extends ClientCommand {
         joinTexts(member.path("roles")),
         joinTexts(member.path("offered_roles")),
         member.path("release").asText(),
-        member.path("contact").asText());
+        member.path("contact").asText(),
+        member.path("site").asText());
   }
 
   private static String joinTexts(JsonNode array) {

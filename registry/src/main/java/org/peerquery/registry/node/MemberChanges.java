@@ -24,6 +24,7 @@ import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,10 +157,14 @@ final class MemberChanges {
 
   /**
    * Prefers members with an inbound port. Of those, it prefers approved volunteers, then other
-   * volunteers, then coordinators, which already have the memory for the whole graph. Returns the
-   * new voter, or null if no candidate can serve.
+   * volunteers, then members at the sites with the fewest voters, then coordinators, which already
+   * have the memory for the whole graph. Returns the new voter, or null if no candidate can serve.
    */
   private @Nullable String addReplacementVoter(String leavingName, Deadline deadline) {
+    List<Member> stayingVoters =
+        directory.getDirectory().listVoters().stream()
+            .filter(voter -> !voter.name().equals(leavingName))
+            .toList();
     List<Member> candidates =
         Releases.listCurrentMembers(directory.listMembers()).stream()
             .filter(member -> !member.hasRole(Role.VOTER))
@@ -170,6 +175,7 @@ final class MemberChanges {
                 Comparator.comparing((Member member) -> member.address().usesGateways())
                     .thenComparing(member -> !member.isEligible(Role.VOTER))
                     .thenComparing(member -> !member.offer().roles().contains(Role.VOTER))
+                    .thenComparingLong(member -> Sites.countColocated(stayingVoters, member))
                     .thenComparing(member -> !member.hasRole(Role.COORDINATOR)))
             .limit(MAX_CANDIDATE_COUNT)
             .toList();

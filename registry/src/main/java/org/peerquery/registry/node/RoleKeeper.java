@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -19,6 +20,7 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,11 +84,7 @@ final class RoleKeeper {
   private ChangeCommand.@Nullable SetRole chooseChange(Directory directory, Role role) {
     boolean hasApproval =
         directory.members().stream().anyMatch(member -> member.approvedRoles().contains(role));
-    List<String> holders =
-        directory.members().stream()
-            .filter(member -> member.hasRole(role))
-            .map(Member::name)
-            .toList();
+    List<String> holders = directory.listHolders(role).stream().map(Member::name).toList();
     NodeStatus local =
         hasApproval || role == Role.VOTER ? probeMembers(List.of(localName)).get(localName) : null;
     Set<String> pendingHolders = new HashSet<>();
@@ -104,14 +102,29 @@ final class RoleKeeper {
     Set<String> lostHolders = findLostHolders(role, watchedHolders, pendingHolders);
     Set<String> replacedHolders = replacedHoldersByRole.computeIfAbsent(role, _ -> new HashSet<>());
     replacedHolders.retainAll(lostHolders);
-    List<String> candidates = listCandidates(directory, role);
+    Function<List<String>, RolePolicy> policies =
+        names ->
+            new RolePolicy(directory, role, lostHolders, replacedHolders, pendingHolders, names);
+    RolePolicy unprobed = policies.apply(listCandidates(directory, role, lostHolders));
     // Hundreds of members may volunteer, so they are probed only if their answers could matter.
-    if (lostHolders.isEmpty()
-        && new RolePolicy(directory, role, lostHolders, replacedHolders, pendingHolders, candidates)
-                .chooseChange()
-            == null) {
-      return null;
+    if (lostHolders.isEmpty() && unprobed.chooseChange() == null) {
+      return unprobed.chooseMove() == null
+              || outages.keySet().stream().anyMatch(outage -> outage.role() == role)
+          ? null
+          : policies.apply(listRunning(directory, role, unprobed.listMoveTargets())).chooseMove();
     }
+    ChangeCommand.SetRole change =
+        policies.apply(listRunning(directory, role, unprobed.candidates())).chooseChange();
+    if (change != null && change.granted()) {
+      lostHolders.stream()
+          .filter(holder -> !replacedHolders.contains(holder))
+          .findFirst()
+          .ifPresent(replacedHolders::add);
+    }
+    return change;
+  }
+
+  private List<String> listRunning(Directory directory, Role role, List<String> candidates) {
     Map<String, NodeStatus> running = probeMembers(candidates);
     // A former voter must first learn of its revocation, and retire its log.
     running
@@ -120,22 +133,7 @@ final class RoleKeeper {
             status ->
                 status.directoryVersion() < directory.version()
                     || (role == Role.VOTER && status.term() > 0));
-    ChangeCommand.SetRole change =
-        new RolePolicy(
-                directory,
-                role,
-                lostHolders,
-                replacedHolders,
-                pendingHolders,
-                candidates.stream().filter(running::containsKey).toList())
-            .chooseChange();
-    if (change != null && change.granted()) {
-      lostHolders.stream()
-          .filter(holder -> !replacedHolders.contains(holder))
-          .findFirst()
-          .ifPresent(replacedHolders::add);
-    }
-    return change;
+    return candidates.stream().filter(running::containsKey).toList();
   }
 
   private Set<String> findLostHolders(Role role, List<String> holders, Set<String> pendingHolders) {
@@ -159,10 +157,15 @@ final class RoleKeeper {
   }
 
   /**
-   * Prefers members with an inbound port, then those with few roles, so that one outage costs few.
-   * Omits those that would fail together with their only gateway.
+   * Prefers members at the sites with the fewest serving holders, then those with an inbound port,
+   * then those with few roles, so that one outage costs few. Omits those that would fail together
+   * with their only gateway.
    */
-  private List<String> listCandidates(Directory directory, Role role) {
+  private List<String> listCandidates(Directory directory, Role role, Set<String> lostHolders) {
+    List<Member> serving =
+        directory.listHolders(role).stream()
+            .filter(holder -> !lostHolders.contains(holder.name()))
+            .toList();
     return Releases.listCurrentMembers(directory.members()).stream()
         .filter(member -> member.isEligible(role) && !member.hasRole(role))
         .filter(member -> member.address().gateways().size() != 1)
@@ -170,6 +173,7 @@ final class RoleKeeper {
             Comparator.comparingInt(
                     (Member member) ->
                         attemptCounts.getOrDefault(new Assignment(member.name(), role), 0))
+                .thenComparingLong(member -> Sites.countColocated(serving, member))
                 .thenComparing(member -> member.address().usesGateways())
                 .thenComparingInt(member -> member.roles().size()))
         .map(Member::name)

@@ -4,12 +4,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.registry.RoleTargets;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 
 /**
  * Chooses the next change of one role. It does no I/O.
@@ -35,8 +37,7 @@ record RolePolicy(
     List<String> candidates) {
   /** Returns null if nothing should change. */
   ChangeCommand.@Nullable SetRole chooseChange() {
-    List<Member> holders =
-        directory.members().stream().filter(member -> member.hasRole(role)).toList();
+    List<Member> holders = listHolders();
     List<Member> outgoing =
         holders.stream()
             .filter(
@@ -53,10 +54,7 @@ record RolePolicy(
       }
     }
     int holderCount = holders.size() - pendingHolders.size();
-    int targetCount =
-        RoleTargets.getTargetCount(
-            role,
-            role == Role.VOTER ? holderCount + candidates.size() : directory.members().size());
+    int targetCount = getTargetCount(holderCount);
     if (!outgoing.isEmpty()
         && holderCount > targetCount
         && holders.stream().anyMatch(holder -> holder.approvedRoles().contains(role))) {
@@ -69,6 +67,65 @@ record RolePolicy(
     return stayingCount < targetCount && !candidates.isEmpty()
         ? createChange(candidates.getFirst(), true)
         : null;
+  }
+
+  /**
+   * Returns the next step that moves the role from a volunteer to a site with fewer holders, or
+   * null. A grant by an administrator is never moved.
+   */
+  ChangeCommand.@Nullable SetRole chooseMove() {
+    List<Member> holders = listHolders();
+    Member source = findMoveSource();
+    if (source == null) {
+      return null;
+    }
+    int surplusCount = holders.size() - getTargetCount(holders.size());
+    if (surplusCount == 1
+        && holders.stream()
+            .anyMatch(
+                holder ->
+                    Sites.countColocated(holders, holder)
+                        < Sites.countColocated(holders, source))) {
+      return createChange(source.name(), false);
+    }
+    List<String> targets = listMoveTargets();
+    return surplusCount == 0 && !targets.isEmpty() ? createChange(targets.getFirst(), true) : null;
+  }
+
+  /** Lists the candidates whose named site has at least two holders fewer than a volunteer's. */
+  List<String> listMoveTargets() {
+    List<Member> holders = listHolders();
+    Member source = findMoveSource();
+    long maxCount = source == null ? -1 : Sites.countColocated(holders, source) - 2;
+    Set<String> targets =
+        directory.members().stream()
+            .filter(member -> !member.offer().site().isEmpty())
+            .filter(member -> Sites.countColocated(holders, member) <= maxCount)
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    return candidates.stream().filter(targets::contains).toList();
+  }
+
+  /**
+   * Returns a volunteer at the site with the most holders, or null while a holder does not serve.
+   */
+  private @Nullable Member findMoveSource() {
+    List<Member> holders = listHolders();
+    return lostHolders.isEmpty() && pendingHolders.isEmpty()
+        ? holders.stream()
+            .filter(holder -> holder.isEligible(role))
+            .max(Comparator.comparingLong(holder -> Sites.countColocated(holders, holder)))
+            .orElse(null)
+        : null;
+  }
+
+  private List<Member> listHolders() {
+    return directory.listHolders(role);
+  }
+
+  private int getTargetCount(int holderCount) {
+    return RoleTargets.getTargetCount(
+        role, role == Role.VOTER ? holderCount + candidates.size() : directory.members().size());
   }
 
   private boolean isOutgoing(Member holder) {

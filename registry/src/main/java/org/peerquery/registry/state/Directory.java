@@ -36,7 +36,11 @@ public record Directory(long version, List<Member> members) {
   }
 
   public List<Member> listVoters() {
-    return members.stream().filter(member -> member.hasRole(Role.VOTER)).toList();
+    return listHolders(Role.VOTER);
+  }
+
+  public List<Member> listHolders(Role role) {
+    return members.stream().filter(member -> member.hasRole(role)).toList();
   }
 
   public boolean hasVoter(String name) {

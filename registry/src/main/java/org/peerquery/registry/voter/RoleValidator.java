@@ -21,6 +21,7 @@ final class RoleValidator {
   static Proposal validateOffer(Member author, Offer offer) {
     checkLine("contact", offer.contact());
     checkLine("full_name", offer.fullName());
+    checkLine("site", offer.site());
     return MemberValidator.proposeMember(author, author.replaceOffer(offer));
   }
 

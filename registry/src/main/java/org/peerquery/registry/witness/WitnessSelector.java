@@ -7,16 +7,24 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Releases;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 
 /** Chooses the witnesses of {@code voter} among the members of {@code directory}. */
 record WitnessSelector(Directory directory, String voter) {
   private static final int MAX_ORDINARY_CANDIDATE_COUNT = 32;
 
-  /** Lists the voters last, so that a restore of all of them changes the fewest witnesses. */
+  /**
+   * Takes the sites in turn. It lists the voters last, so that a restore of all of them changes the
+   * fewest witnesses.
+   */
   List<String> listCandidates() {
     Stream<String> ordinaryMembers =
-        directory.rankMembers(voter).stream()
-            .filter(member -> !member.hasRole(Role.VOTER))
+        Sites.spreadMembers(
+                directory.rankMembers(voter).stream()
+                    .filter(member -> !member.hasRole(Role.VOTER))
+                    .toList(),
+                List.of())
+            .stream()
             .map(Member::name)
             .limit(MAX_ORDINARY_CANDIDATE_COUNT);
     return Stream.concat(ordinaryMembers, listOtherVoters().stream()).toList();

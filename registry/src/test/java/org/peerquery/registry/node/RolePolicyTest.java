@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -55,7 +56,7 @@ class RolePolicyTest {
   void choosesTheNextChange(Role role, String states, String expected) {
     List<Member> members =
         IntStream.range(0, states.length())
-            .mapToObj(index -> createMember(index, states.charAt(index), role))
+            .mapToObj(index -> createMember(index, states.charAt(index), role, ""))
             .toList();
     ChangeCommand.SetRole change =
         new RolePolicy(
@@ -66,16 +67,59 @@ class RolePolicyTest {
                 Set.copyOf(listNames(states, "PQG")),
                 listNames(states, "c"))
             .chooseChange();
-    assertThat(change == null ? "none" : (change.granted() ? "grant " : "revoke ") + change.peer())
-        .isEqualTo(expected);
+    assertThat(formatChange(change)).isEqualTo(expected);
   }
 
-  private static Member createMember(int index, char state, Role role) {
+  /** The second text has the site of each member, or a dot for none. */
+  @ParameterizedTest
+  @CsvSource({
+    "VOTER, VVVVVc, aaabbc, grant 5",
+    "VOTER, VVVVVV, aaabbc, revoke 0",
+    "VOTER, VVVVVc, aabbcc, none",
+    "VOTER, VVVVVV, aabbcc, none",
+    "VOTER, VVVVVc, aaabbb, none",
+    "VOTER, VVVVVc, aaabb., none",
+    "VOTER, HHHVVc, aaabcd, none",
+    "VOTER, HHVVVV, aaabcd, revoke 2",
+    "VOTER, VVVLVc, aaabbc, none",
+    "VOTER, VVVVVV, ......, none",
+    "COORDINATOR, VVcc, aaab, grant 3",
+    "COORDINATOR, VVcV, aaab, revoke 0",
+    "COORDINATOR, VcVc, aabb, none"
+  })
+  void movesVolunteersToSitesWithFewerHolders(
+      Role role, String states, String sites, String expected) {
+    List<Member> members =
+        IntStream.range(0, states.length())
+            .mapToObj(
+                index ->
+                    createMember(
+                        index,
+                        states.charAt(index),
+                        role,
+                        sites.substring(index, index + 1).replace(".", "")))
+            .toList();
+    RolePolicy policy =
+        new RolePolicy(
+            new Directory(7, members),
+            role,
+            Set.copyOf(listNames(states, "L")),
+            Set.of(),
+            Set.of(),
+            listNames(states, "c"));
+    assertThat(formatChange(policy.chooseMove())).isEqualTo(expected);
+  }
+
+  private static String formatChange(ChangeCommand.@Nullable SetRole change) {
+    return change == null ? "none" : (change.granted() ? "grant " : "revoke ") + change.peer();
+  }
+
+  private static Member createMember(int index, char state, Role role, String site) {
     Function<String, Set<Role>> selectRole =
         states -> states.indexOf(state) >= 0 ? Set.of(role) : Set.of();
     return new Member(String.valueOf(index), "localhost", 1, Set.of(), "key")
         .replaceRoles(selectRole.apply("HVLWPQRG"), selectRole.apply("VWPQc"))
-        .replaceOffer(new Offer(selectRole.apply("VPQc"), "", ""));
+        .replaceOffer(new Offer(selectRole.apply("VPQc"), "", "", site));
   }
 
   private static List<String> listNames(String states, String selectedStates) {

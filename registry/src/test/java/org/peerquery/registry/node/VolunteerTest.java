@@ -25,7 +25,7 @@ import org.peerquery.transport.Role;
 
 class VolunteerTest {
   private static final Offer OFFER =
-      new Offer(Set.of(Role.VOTER, Role.COORDINATOR), "it@example.org", "Stadtarchiv Görlitz");
+      new Offer(Set.of(Role.VOTER, Role.COORDINATOR), "it@example.org", "Stadtarchiv Görlitz", "");
 
   @TempDir Path directory;
 
@@ -94,6 +94,24 @@ class VolunteerTest {
   }
 
   @Test
+  void movesAVoterToASiteWithoutOne() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a b c", "d g")) {
+      network.startNodes("a b c d g");
+      for (String name : List.of("c", "b", "a", "d")) {
+        String site = name.equals("d") ? "south" : name.equals("c") ? "west" : "north";
+        network
+            .getNode(name)
+            .publishOffer(new Offer(Set.of(Role.VOTER), "", "", site), createDeadline())
+            .join();
+      }
+      for (String name : List.of("b", "d")) {
+        network.getNode("a").approveRole(name, Role.VOTER, createDeadline()).join();
+      }
+      editUntilVotersAre(network, new ArrayList<>(), Set.of("a", "c", "d")::equals);
+    }
+  }
+
+  @Test
   void refusesAnApprovalWithoutAnOfferOrAVoter() throws IOException {
     try (RegistryNetwork network = new RegistryNetwork(directory, "a", "b")) {
       network.startNodes("a b");
@@ -104,7 +122,7 @@ class VolunteerTest {
           network.getNode("a").approveRole("b", Role.RELAY, createDeadline()),
           ErrorCode.INVALID_REQUEST);
       assertFails(
-          volunteer.publishOffer(new Offer(Set.of(), "two\nlines", ""), createDeadline()),
+          volunteer.publishOffer(new Offer(Set.of(), "two\nlines", "", ""), createDeadline()),
           ErrorCode.INVALID_REQUEST);
     }
   }

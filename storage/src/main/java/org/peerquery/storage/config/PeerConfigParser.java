@@ -103,6 +103,7 @@ final class PeerConfigParser {
           "volunteer",
           "contact",
           "full_name",
+          "site",
           "searches",
           "search_box");
 
@@ -365,7 +366,8 @@ final class PeerConfigParser {
     return new Volunteering(
         readList(settings.get("volunteer"), this::parseRoleName),
         readLine(settings, "contact"),
-        readLine(settings, "full_name"));
+        readLine(settings, "full_name"),
+        readLine(settings, "site"));
   }
 
   private String readLine(Map<String, Node> settings, String setting) {

@@ -154,6 +154,9 @@ public final class ConfigDraft {
         # The name that answers show for your records:
         # full_name: Stadtarchiv Beispielstadt
 
+        # The data center or campus of this machine. Roles and mirrors are spread over the sites:
+        # site: beispielstadt
+
         # The roles that this machine can take for the network once a voter approves, and whom to tell if it is down:
         # volunteer: [voter, relay, coordinator]
         # contact: it@archive.example.org
