@@ -1,7 +1,9 @@
 package org.peerquery.dispatch;
 
+import java.util.function.BooleanSupplier;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.MessageType;
 import org.peerquery.transport.NettyTransport;
 
@@ -28,9 +30,18 @@ public final class Dispatchers {
       SubqueryEvaluator evaluator,
       SnapshotSource snapshots) {
     Relay relay = new Relay(transport);
+    // Every query waits for the event loop of a member that has a role.
+    BooleanSupplier mayRunInline =
+        () -> {
+          Member local = addressBook.findMember(transport.getLocalName());
+          return local != null && local.roles().isEmpty();
+        };
     transport.registerStreamHandler(
         EVALUATE,
-        stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluator, snapshots));
+        stream ->
+            new EvaluationSession(
+                stream, transport.getEventLoop(), evaluator, snapshots, mayRunInline));
+    SessionWarmUp.runCall(transport.getEventLoop());
     transport.registerStreamHandler(
         RELAY, stream -> new RelaySession(stream, transport.getEventLoop(), relay));
     transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator, snapshots));

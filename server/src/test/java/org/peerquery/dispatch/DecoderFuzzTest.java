@@ -74,7 +74,7 @@ class DecoderFuzzTest {
     ByteFuzzer.fuzzMutations(
         batch.build().toByteArray(),
         bytes ->
-            new EvaluationSession(stream, eventLoop, (_, _) -> {}, SnapshotSource.NONE)
+            new EvaluationSession(stream, eventLoop, (_, _) -> {}, SnapshotSource.NONE, () -> true)
                 .handleData(bytes));
   }
 

@@ -118,7 +118,7 @@ public final class TestNetwork implements AutoCloseable {
         Dispatchers.EVALUATE,
         stream ->
             new EvaluationSession(
-                stream, transport.getEventLoop(), evaluators[index], SnapshotSource.NONE));
+                stream, transport.getEventLoop(), evaluators[index], SnapshotSource.NONE, () -> true));
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
@@ -20,8 +21,8 @@ import org.peerquery.storage.summary.VersionedCache;
  * Behind a backlog of several clients a batch is split into tasks, which take turns. While idle, it
  * polls the schema and the version of the database. Thread-safe.
  *
- * <p>No task runs in the caller's thread. That is an event loop, whose pongs and timers must not
- * wait for a disk, a long value or class loading.
+ * <p>The caller's thread is an event loop, whose pongs and timers must not wait long for a disk, a
+ * long value or class loading. So only {@link #runInline} runs tasks in it, under tight limits.
  */
 public final class BatchQueue {
   private static final int MAX_QUEUED_TASKS = 8192;
@@ -45,6 +46,14 @@ public final class BatchQueue {
 
   private static final long SLICE_REDUCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The work of one inline task, and the time after which a batch starts no further one. */
+  private static final long INLINE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** Follows an inline batch that reached its timeout, as it does on a slow disk. */
+  private static final long INLINE_BACKOFF_MILLIS = 250;
+
   private final EvaluatorCounters counters;
   private final FairQueue slicedQueue;
   private final @Nullable VersionedCache cache;
@@ -55,12 +64,16 @@ public final class BatchQueue {
   private int queuedTaskCount;
   private final Thread thread;
 
-  /** Guards {@code worker} and {@code overrunNanos}. */
+  /** Guards {@code worker}, {@code overrunNanos} and {@code inlineBackoff}. */
   private final ReentrantLock workerLock = new ReentrantLock();
 
   private final Worker worker;
 
   private long overrunNanos = System.nanoTime() - SLICE_REDUCTION_NANOS;
+
+  /** Null until the thread has opened the connection and loaded the classes of a task. */
+  private @Nullable Deadline inlineBackoff;
+
   private volatile long pollIntervalNanos = POLL_NANOS;
   private volatile boolean closed;
 
@@ -126,6 +139,51 @@ public final class BatchQueue {
     }
   }
 
+  /**
+   * Runs the leading record fetches of {@code tasks} in the calling thread, which saves two thread
+   * switches, and returns their completions. Runs none if tasks are waiting or running. The data
+   * must be immutable.
+   */
+  List<Completion> runInline(List<Task> tasks) {
+    if (hasQueuedBatch() || !workerLock.tryLock()) {
+      return List.of();
+    }
+    try {
+      return closed || inlineBackoff == null || !inlineBackoff.isExpired()
+          ? List.of()
+          : runFetches(tasks);
+    } finally {
+      workerLock.unlock();
+    }
+  }
+
+  private boolean hasQueuedBatch() {
+    synchronized (queue) {
+      return queuedTaskCount > 0;
+    }
+  }
+
+  private List<Completion> runFetches(List<Task> tasks) {
+    List<Completion> completions = new ArrayList<>(tasks.size());
+    long startNanos = System.nanoTime();
+    long elapsedNanos = 0;
+    for (int index = 0; index < tasks.size() && elapsedNanos < INLINE_SLICE_NANOS; index++) {
+      Task task = tasks.get(index);
+      Completion completion =
+          worker.runInlineFetch(task, INLINE_SLICE_NANOS, startNanos + INLINE_TIMEOUT_NANOS);
+      elapsedNanos = System.nanoTime() - startNanos;
+      if (completion == null) {
+        break;
+      }
+      completions.add(completion);
+    }
+    worker.endBatch();
+    if (elapsedNanos >= INLINE_TIMEOUT_NANOS) {
+      inlineBackoff = Deadline.afterMillis(INLINE_BACKOFF_MILLIS);
+    }
+    return completions;
+  }
+
   /** Fails the queued tasks and interrupts and awaits the running ones, in the later queues too. */
   void closeQueue() {
     closed = true;
@@ -145,9 +203,15 @@ public final class BatchQueue {
         workerLock.lock();
         try {
           runQueuedBatches(batch);
+          if (inlineBackoff == null) {
+            inlineBackoff = Deadline.afterMillis(0);
+          }
         } finally {
           workerLock.unlock();
         }
+      } else if (worker.isImmutable()) {
+        LockSupport.park();
+        continue;
       } else if (pollDelayNanos <= 0) {
         pollIntervalNanos = pollDatabase() && active ? BUSY_POLL_NANOS : POLL_NANOS;
         active = false;

@@ -137,7 +137,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    */
   public void runWarmUp() {
     batchQueue.pollDatabase();
-    SubqueryWarmUp.runLookups(catalog.getLayout(), this);
+    SubqueryWarmUp.runLookups(catalog.getLayout(), /* hasWordIndexes= */ isImmutable, this);
   }
 
   /**
@@ -167,6 +167,18 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       return;
     }
     screenTasks(independentTasks, listener);
+  }
+
+  @Override
+  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    List<Completion> completions = isImmutable ? batchQueue.runInline(tasks) : List.of();
+    if (!completions.isEmpty()) {
+      counters.addCount(Counter.SUBQUERIES, completions.size());
+      listener.accept(completions);
+    }
+    if (completions.size() < tasks.size()) {
+      submitBatch(tasks.subList(completions.size(), tasks.size()), listener);
+    }
   }
 
   @Override

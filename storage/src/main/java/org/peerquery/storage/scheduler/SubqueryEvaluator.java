@@ -24,6 +24,11 @@ public interface SubqueryEvaluator {
    */
   void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener);
 
+  /** Like {@link #submitBatch}, but may read a snapshot in this call for some milliseconds. */
+  default void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    submitBatch(tasks, listener);
+  }
+
   /**
    * Passes {@code listener} a summary of the database as it is at some time after this call began,
    * or null if there is none. An instance is passed again only if nothing was committed in between.

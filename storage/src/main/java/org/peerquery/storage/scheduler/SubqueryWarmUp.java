@@ -20,6 +20,7 @@ import org.peerquery.logic.Output;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
@@ -41,11 +42,11 @@ final class SubqueryWarmUp {
   static void repeatLookups(Layout layout, SubqueryEvaluator evaluator) {
     Deadline deadline = Deadline.afterMillis(REPETITION_TIMEOUT_MILLIS);
     for (int count = 0; count < REPETITION_COUNT && !deadline.isExpired(); count++) {
-      runLookups(layout, evaluator);
+      runLookups(layout, /* hasWordIndexes= */ false, evaluator);
     }
   }
 
-  static void runLookups(Layout layout, SubqueryEvaluator evaluator) {
+  static void runLookups(Layout layout, boolean hasWordIndexes, SubqueryEvaluator evaluator) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
     long fingerprint = layout.computeFingerprint();
     List<Task> tasks = new ArrayList<>();
@@ -54,7 +55,7 @@ final class SubqueryWarmUp {
       List<Column> columns = layout.tables().get(tableIndex).columns();
       for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
         Column column = columns.get(columnIndex);
-        List<Domain> domains = column.indexed() ? listDomains(column) : List.of();
+        List<Domain> domains = column.indexed() ? listDomains(column, hasWordIndexes) : List.of();
         if (domains.isEmpty() || countsByType.merge(column.type(), 1, Integer::sum) > MAX_TABLES) {
           continue;
         }
@@ -62,14 +63,14 @@ final class SubqueryWarmUp {
             GoalCodec.encodeSubquery(
                 new Subquery(
                     fingerprint, List.of(createSelfJoin(tableIndex, columnIndex, columns.size()))));
+        EncodedSubquery fetch =
+            GoalCodec.encodeFetch(
+                new Subquery(fingerprint, createFetch(tableIndex, columnIndex, columns.size())),
+                layout,
+                /* locatorColumnCount= */ 1);
         for (Domain domain : domains) {
-          tasks.add(
-              new Task(
-                  tasks.size(),
-                  "",
-                  subquery,
-                  new Selection(List.of(new Selection.Filter(columnIndex, domain)), null, 1),
-                  deadline));
+          tasks.add(createTask(tasks.size(), subquery, columnIndex, domain, deadline));
+          tasks.add(createTask(tasks.size(), fetch, 0, domain, deadline));
         }
       }
     }
@@ -84,16 +85,52 @@ final class SubqueryWarmUp {
     }
   }
 
+  private static Task createTask(
+      long taskId, EncodedSubquery subquery, int column, Domain domain, Deadline deadline) {
+    Selection selection = new Selection(List.of(new Selection.Filter(column, domain)), null, 1);
+    return new Task(taskId, "", subquery, selection, deadline);
+  }
+
   /** Returns values that match no more than one row. */
-  private static List<Domain> listDomains(Column column) {
+  private static List<Domain> listDomains(Column column, boolean hasWordIndex) {
     if (column.type() == ValueType.TEXT) {
       return List.of(
           Domain.ofPoints(List.of("Kü warm-up")),
-          Domain.ofPattern(new LikePattern("warm-up ü%", false, false)));
+          Domain.ofPattern(
+              hasWordIndex
+                  ? WordPattern.parsePattern("küwarmup", false)
+                  : new LikePattern("warm-up ü%", false, false)));
     }
     return column.type() == ValueType.INTEGER && column.unique()
         ? List.of(Domain.ofPoints(List.of(1L)))
         : List.of();
+  }
+
+  /** Returns the goals that fetch the record cell of a row, by itself and joined with itself. */
+  private static List<Goal> createFetch(int tableIndex, int keyColumn, int columnCount) {
+    List<Atom> atoms = new ArrayList<>();
+    List<Goal> goals = new ArrayList<>();
+    Term key = new Term.Variable(0);
+    for (int record = 1; record <= 2; record++) {
+      int[] variables = new int[columnCount + 1];
+      Arrays.fill(variables, Atom.UNUSED);
+      variables[keyColumn] = 0;
+      variables[columnCount] = record;
+      atoms.add(new Atom(tableIndex, variables, false));
+      List<Output> outputs =
+          List.of(
+              new Output(0, key, List.of()),
+              new Output(1, key, List.of()),
+              new Output(2, new Term.Variable(record), List.of()));
+      List<Constraint> notNull = List.of(new Constraint.Member(key, Domain.VALUES));
+      goals.add(
+          new Goal(
+              record + 1,
+              outputs.size(),
+              new Conjunction(List.copyOf(atoms), notNull, outputs),
+              List.of()));
+    }
+    return goals;
   }
 
   private static Goal createSelfJoin(int tableIndex, int keyColumn, int columnCount) {

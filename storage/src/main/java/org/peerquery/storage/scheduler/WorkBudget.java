@@ -17,6 +17,10 @@ import org.peerquery.storage.connector.Session;
 public final class WorkBudget {
   public static final long UNLIMITED = Long.MAX_VALUE;
   private static final int UNITS_PER_POLL = 256;
+
+  /** About three lookups, each of which can wait for the disk. */
+  private static final int UNITS_PER_TIMED_POLL = 16;
+
   private static final int UNITS_PER_ENGINE_POLL = 64;
   private static final long NANOS_PER_UNIT = 1000;
   private static final int CLOCK_TOLERANCE_FACTOR = 50;
@@ -52,6 +56,9 @@ public final class WorkBudget {
   private volatile @Nullable Deadline sharedWorkDeadline;
   private long writerCheckNanos;
   private int units;
+  private int unitsPerPoll = UNITS_PER_POLL;
+  private boolean hasSliceEnd;
+  private long sliceEndNanos;
   private long polledUnits;
   private boolean started;
   private long startNanos;
@@ -69,6 +76,13 @@ public final class WorkBudget {
   /** Lets the attempt run for several time slices, as long as {@code condition} holds. */
   void extendSliceWhile(BooleanSupplier condition) {
     mayExtendSlice = condition;
+  }
+
+  /** Also ends the time slice at the {@link System#nanoTime} {@code endNanos}. */
+  void endSliceAt(long endNanos) {
+    hasSliceEnd = true;
+    sliceEndNanos = endNanos;
+    unitsPerPoll = UNITS_PER_TIMED_POLL;
   }
 
   /**
@@ -102,7 +116,7 @@ public final class WorkBudget {
 
   private void chargeUnits(int unitCount) {
     units += unitCount;
-    if (units >= UNITS_PER_POLL || stopReason == StopReason.TIME_SLICE) {
+    if (units >= unitsPerPoll || stopReason == StopReason.TIME_SLICE) {
       int chargedUnits = units;
       units = 0;
       if (shouldStop(chargedUnits)) {
@@ -139,6 +153,8 @@ public final class WorkBudget {
     Deadline shared = sharedWorkDeadline;
     if ((deadline.isExpired() && (shared == null || shared.isExpired())) || owner.isInterrupted()) {
       stopReason = StopReason.DEADLINE;
+    } else if (hasSliceEnd && now - sliceEndNanos >= 0) {
+      stopReason = StopReason.TIME_SLICE;
     } else if (usedNanos >= sliceNanos
         && (usedNanos / MAX_SLICE_EXTENSION_FACTOR >= sliceNanos
             || !mayExtendSlice.getAsBoolean())) {

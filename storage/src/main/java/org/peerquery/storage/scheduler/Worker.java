@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -56,6 +57,9 @@ public final class Worker implements AutoCloseable {
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
+  /** No budget limits the decoding of a subquery. */
+  private static final int MAX_INLINE_SUBQUERY_BYTES = 8 << 10;
+
   private final Catalog catalog;
   private final EvaluatorCounters counters;
   private final Session session;
@@ -68,6 +72,9 @@ public final class Worker implements AutoCloseable {
 
   /** Why the latest task was stopped, or null. */
   private WorkBudget.@Nullable StopReason stopReason;
+
+  /** Set during {@link #runInlineFetch}. */
+  private @Nullable Long inlineEndNanos;
 
   private boolean inSnapshot;
   private boolean unavailable;
@@ -159,11 +166,14 @@ public final class Worker implements AutoCloseable {
           retried = true;
         }
       }
+      if (inlineEndNanos != null && stopReason == WorkBudget.StopReason.TIME_SLICE) {
+        return null;
+      }
       if (System.nanoTime() - attemptNanos >= MIN_STALL_NANOS && cache != null) {
         counters
             .getStalls()
             .recordStall(
-                session instanceof ImmutableSession
+                isImmutable()
                     ? StallDiagnosis.HEAVY_SNAPSHOT_WORK
                     : StallDiagnosis.explainAccess(session.takeSlowAccess(), getSchema()));
       }
@@ -178,6 +188,26 @@ public final class Worker implements AutoCloseable {
     }
     counters.addCount(Counter.DATABASE_ERRORS, 1);
     return failTasks(tasks, UnreachedReason.DATABASE_ERROR);
+  }
+
+  /**
+   * Runs {@code task} if it is a small probe, as a record fetch is. Returns null if it is none, needs more work than
+   * {@code sliceNanos}, or still runs at the {@link System#nanoTime} {@code endNanos}.
+   */
+  @Nullable Completion runInlineFetch(Task task, long sliceNanos, long endNanos) {
+    Selection selection = task.selection();
+    if (!selection.isProbe()
+        || selection.snapshot() != null
+        || task.subquery().getBytes().length > MAX_INLINE_SUBQUERY_BYTES) {
+      return null;
+    }
+    inlineEndNanos = endNanos;
+    try {
+      List<Completion> completions = runTasks(List.of(task), /* mayWait= */ false, sliceNanos);
+      return completions == null ? null : completions.get(0);
+    } finally {
+      inlineEndNanos = null;
+    }
   }
 
   /**
@@ -245,6 +275,10 @@ public final class Worker implements AutoCloseable {
   /** Returns whether the next task can start without waiting for a lock. */
   boolean hasSnapshot() {
     return inSnapshot;
+  }
+
+  boolean isImmutable() {
+    return session instanceof ImmutableSession;
   }
 
   boolean isEmbedded() {
@@ -321,6 +355,9 @@ public final class Worker implements AutoCloseable {
     for (Task task : tasks) {
       WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
       attempt.extendSliceWhile(mayExtendSlice);
+      if (inlineEndNanos != null) {
+        attempt.endSliceAt(inlineEndNanos);
+      }
       budget = attempt;
       try {
         if (completions.isEmpty() && !session.isEmbedded()) {

@@ -309,6 +309,16 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     }
   }
 
+  @Override
+  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    DatabaseEvaluator started = isReadable && !mayLackValues() ? startEvaluator() : null;
+    if (started == null) {
+      submitBatch(tasks, listener);
+    } else {
+      started.submitInlineBatch(tasks, trackTasks(tasks, listener));
+    }
+  }
+
   /** Fails the tasks that read one of {@link #incompleteColumns}, and returns the others. */
   private List<Task> refuseIncompleteReads(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Task> accepted = new ArrayList<>();
@@ -341,22 +351,26 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   private void evaluateBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     DatabaseEvaluator started = isReadable ? startEvaluator() : null;
     if (started != null) {
-      runningTaskCount.addAndGet(tasks.size());
-      started.submitBatch(
-          tasks,
-          completions -> {
-            for (Completion completion : completions) {
-              if (completion.result().failure() == UnreachedReason.DATABASE_ERROR) {
-                hasReadError = true;
-              }
-            }
-            lastCompletionNanos = System.nanoTime();
-            runningTaskCount.addAndGet(-completions.size());
-            listener.accept(completions);
-          });
+      started.submitBatch(tasks, trackTasks(tasks, listener));
     } else {
       listener.accept(Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
     }
+  }
+
+  /** Counts {@code tasks} as running until the returned listener gets their completions. */
+  private Consumer<List<Completion>> trackTasks(
+      List<Task> tasks, Consumer<List<Completion>> listener) {
+    runningTaskCount.addAndGet(tasks.size());
+    return completions -> {
+      for (Completion completion : completions) {
+        if (completion.result().failure() == UnreachedReason.DATABASE_ERROR) {
+          hasReadError = true;
+        }
+      }
+      lastCompletionNanos = System.nanoTime();
+      runningTaskCount.addAndGet(-completions.size());
+      listener.accept(completions);
+    };
   }
 
   @Override
