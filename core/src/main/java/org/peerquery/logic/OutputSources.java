@@ -100,7 +100,8 @@ public final class OutputSources {
         Term term = GoalCodec.decodeConversion(source.getConversion(), CONVERSION_VARIABLE_COUNT);
         Preimages preimages = test.findPreimages(term, CONVERSION_VARIABLE_COUNT, domain);
         preimage = preimages.byVariable()[0];
-        words = preimages.words();
+        // The header of an earlier release omits the sources below SPLIT_PART.
+        words = callsSplitPart(term) ? null : preimages.words();
       }
       isExcluded |= preimage != null && excludesSource(source, preimage, test);
     }
@@ -109,6 +110,12 @@ public final class OutputSources {
         || (words != null
             && words.excludesColumns(
                 sources, (source, wordDomain) -> excludesSource(source, wordDomain, test)));
+  }
+
+  private static boolean callsSplitPart(Term term) {
+    return term instanceof Term.Call call
+        && (call.function() == ValueFunction.OneWay.SPLIT_PART
+            || call.arguments().stream().anyMatch(OutputSources::callsSplitPart));
   }
 
   private static boolean excludesSource(

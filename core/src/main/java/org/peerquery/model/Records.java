@@ -1,6 +1,5 @@
 package org.peerquery.model;
 
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -29,6 +28,16 @@ public final class Records {
   private static final Pattern WEB_URL = Pattern.compile("(?i)https?://[^\\s\\p{Cc}\"<>]+");
   private static final int DIGEST_BYTES = 16;
   private static final int RECORD_CAPACITY = 64;
+  private static final HexFormat UPPER_CASE_HEX = HexFormat.of().withUpperCase();
+
+  /** By ASCII code. {@code URLEncoder} took most of the time of a record without a key. */
+  private static final boolean[] IS_UNRESERVED = new boolean[128];
+
+  static {
+    for (int code = 0; code < IS_UNRESERVED.length; code++) {
+      IS_UNRESERVED[code] = Character.isLetterOrDigit(code) || "-._~".indexOf(code) >= 0;
+    }
+  }
 
   /** Finds a stored row by its primary key. */
   public interface RowFinder<E extends Exception> {
@@ -193,11 +202,19 @@ public final class Records {
     if (value instanceof Long number) {
       return output.append(number.longValue());
     }
-    return output.append(
-        URLEncoder.encode(Values.formatValue(value), StandardCharsets.UTF_8)
-            .replace("+", "%20")
-            .replace("*", "%2A")
-            .replace("%7E", "~"));
+    byte[] bytes = Values.formatValue(value).getBytes(StandardCharsets.UTF_8);
+    byte[] encoded = new byte[3 * bytes.length];
+    int length = 0;
+    for (byte each : bytes) {
+      if (each >= 0 && IS_UNRESERVED[each]) {
+        encoded[length++] = each;
+      } else {
+        encoded[length++] = '%';
+        encoded[length++] = (byte) UPPER_CASE_HEX.toHighHexDigit(each);
+        encoded[length++] = (byte) UPPER_CASE_HEX.toLowHexDigit(each);
+      }
+    }
+    return output.append(new String(encoded, 0, length, StandardCharsets.ISO_8859_1));
   }
 
   private static byte[] computeDigest(Table table, Row row) {

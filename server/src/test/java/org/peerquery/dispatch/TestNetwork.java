@@ -118,7 +118,11 @@ public final class TestNetwork implements AutoCloseable {
         Dispatchers.EVALUATE,
         stream ->
             new EvaluationSession(
-                stream, transport.getEventLoop(), evaluators[index], SnapshotSource.NONE, () -> true));
+                stream,
+                transport.getEventLoop(),
+                evaluators[index],
+                SnapshotSource.NONE,
+                () -> true));
   }
 
   /**

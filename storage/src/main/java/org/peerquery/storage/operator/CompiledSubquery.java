@@ -46,7 +46,8 @@ public final class CompiledSubquery {
     for (int index = 0; index < partCounts.length; index++) {
       partCounts[index] = countParts(merged.goals()[index]);
     }
-    recordTree = merged.locatorColumnCount() > 0 ? RecordTree.planTree(merged, layout) : null;
+    recordTree =
+        merged.locatorColumnCount() > 0 ? RecordTreePlanner.planTree(merged, layout) : null;
   }
 
   static void checkSubquery(boolean condition, String problem) {

@@ -25,7 +25,7 @@ import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /** Reads all columns of a table, and computes its {@link Records record column} from them. */
-final class RecordCursor implements Cursor {
+final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Records.RowNumbering {
   /** No engine can test it, so it is never probed. */
   static final PublishedColumn RECORD_COLUMN =
       new PublishedColumn(
@@ -39,6 +39,7 @@ final class RecordCursor implements Cursor {
   private final Schema schema;
   private final PublishedTable table;
   private final WorkBudget budget;
+  private final BitSet allColumns;
   private final Cursor cursor;
   private final ProbeRowNumbering numbering;
   private final Probe probe;
@@ -62,9 +63,8 @@ final class RecordCursor implements Cursor {
     this.numbering = numbering;
     this.probe = probe;
     numbering.beginProbe();
-    cursor =
-        session.openCursor(
-            table, table.addMonitorColumns(TableScan.selectAllColumns(table)), probe);
+    allColumns = TableScan.selectAllColumns(table);
+    cursor = session.openCursor(table, table.addMonitorColumns(allColumns), probe);
   }
 
   /** Returns {@code table}, and the tables from which its rows can take their records. */
@@ -83,7 +83,7 @@ final class RecordCursor implements Cursor {
     if (!cursor.advanceRow()) {
       return false;
     }
-    cells = TableScan.readCells(cursor, table, TableScan.selectAllColumns(table));
+    cells = TableScan.readCells(cursor, table, allColumns);
     recordCell = null;
     return true;
   }
@@ -100,11 +100,7 @@ final class RecordCursor implements Cursor {
       try {
         recordCell =
             Records.formatRecord(
-                schema.layout(),
-                table.index(),
-                table.convertRow(cells.clone()),
-                this::findRow,
-                this::assignOrdinal);
+                schema.layout(), table.index(), table.convertRow(cells.clone()), this, this);
       } catch (UncheckedIOException e) {
         throw new SQLException(
             "cannot write a temporary file in java.io.tmpdir: " + e.getMessage(), e);
@@ -119,11 +115,13 @@ final class RecordCursor implements Cursor {
   }
 
   /** An ordered probe can repeat a row, and may omit rows. So it gives only the first record. */
-  private int assignOrdinal(byte[] digest) {
+  @Override
+  public int assignOrdinal(byte[] digest) {
     return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, cells[probe.column()]);
   }
 
-  private @Nullable Row findRow(ColumnId key, Object value) throws SQLException {
+  @Override
+  public @Nullable Row findRow(ColumnId key, Object value) throws SQLException {
     PublishedTable parent = schema.tables().get(key.tableIndex());
     BitSet columns = TableScan.selectAllColumns(parent);
     for (Probe probe :

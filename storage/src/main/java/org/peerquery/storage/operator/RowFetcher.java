@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
@@ -105,11 +104,23 @@ final class RowFetcher {
   void visitKeyRows(int tableIndex, int column, Object key, Predicate<Row> visitor)
       throws SQLException {
     List<Probe> probes = ProbePlanner.planLookup(reader.getColumn(tableIndex, column), column, key);
+    visitRows(tableIndex, probes, null, visitor);
+  }
+
+  /** Passes {@code visitor} the rows on {@code path}, until it returns false. */
+  void visitPathRows(int tableIndex, AccessPath path, Predicate<Row> visitor) throws SQLException {
+    visitRows(tableIndex, reader.planProbes(tableIndex, path), path, visitor);
+  }
+
+  private void visitRows(
+      int tableIndex, List<Probe> probes, @Nullable AccessPath path, Predicate<Row> visitor)
+      throws SQLException {
     try (ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size())) {
       for (int index = 0; index < probes.size(); index++) {
         try (Cursor cursor = reader.openCursor(tableIndex, probes.get(index), numbering)) {
           while (cursor.advanceRow()) {
-            if (!visitor.test(Objects.requireNonNull(reader.readRow(cursor, tableIndex, null)))) {
+            Row row = reader.readRow(cursor, tableIndex, path);
+            if (row != null && !visitor.test(row)) {
               return;
             }
           }

@@ -85,9 +85,12 @@ public final class SubqueryExecution {
             : null;
     if (tree == null) {
       evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
-    } else {
-      evaluateFamilies(new int[] {tree.getAnchorGoal()}, filters, null);
-      tree.joinRows(task, Objects.requireNonNull(task.collector().listFetchedRows()));
+    } else if (tree.start() == null
+        || filters.size() != 1
+        || !RecordJoin.collectRecords(task, tree.start(), filters.get(0).domain())) {
+      evaluateFamilies(new int[] {tree.anchorGoal()}, filters, null);
+      RecordJoin.collectChildren(
+          task, tree.anchor(), Objects.requireNonNull(task.collector().listFetchedRows()));
     }
     return task.collector().buildResult();
   }

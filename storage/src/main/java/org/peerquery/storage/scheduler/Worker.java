@@ -191,8 +191,9 @@ public final class Worker implements AutoCloseable {
   }
 
   /**
-   * Runs {@code task} if it is a small probe, as a record fetch is. Returns null if it is none, needs more work than
-   * {@code sliceNanos}, or still runs at the {@link System#nanoTime} {@code endNanos}.
+   * Runs {@code task} if it is a small probe, as a record fetch is. Returns null if it is none,
+   * needs more work than {@code sliceNanos}, or still runs at the {@link System#nanoTime} {@code
+   * endNanos}.
    */
   @Nullable Completion runInlineFetch(Task task, long sliceNanos, long endNanos) {
     Selection selection = task.selection();

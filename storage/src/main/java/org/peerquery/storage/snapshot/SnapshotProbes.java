@@ -32,10 +32,13 @@ public final class SnapshotProbes {
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
     List<Probe> probes = planIndexProbes(column, columnIndex, domain);
-    return probes.stream().anyMatch(probe -> probe.parameters().contains(""))
-            && StoreSchema.omitsEmptyText(column.stored())
-        ? List.of(Probe.SCAN)
-        : probes;
+    for (int index = 0; index < probes.size(); index++) {
+      if (probes.get(index).parameters().contains("")
+          && StoreSchema.omitsEmptyText(column.stored())) {
+        return List.of(Probe.SCAN);
+      }
+    }
+    return probes;
   }
 
   private static List<Probe> planIndexProbes(
@@ -117,8 +120,12 @@ public final class SnapshotProbes {
   /** Returns null if ranges of the B-tree serve {@code domain} best. */
   private static @Nullable Probe planPatternProbe(
       PublishedColumn column, int columnIndex, Domain domain) {
-    if (domain.intervals().stream()
-        .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)) {
+    boolean hasRange = false;
+    for (int index = 0; index < domain.intervals().size() && !hasRange; index++) {
+      Interval interval = domain.intervals().get(index);
+      hasRange = !interval.isPoint() && Prefixes.findPrefix(interval) == null;
+    }
+    if (!hasRange) {
       return null;
     }
     for (LikePattern pattern : domain.listRequiredLikes()) {

@@ -32,7 +32,8 @@ public final class WordProbes {
           .collect(Collectors.joining(" OR ", "length(word) BETWEEN ?3 AND ?4 AND (", ")"));
 
   private final String columnTag;
-  private final List<String> terms = new ArrayList<>();
+  private final StringBuilder query = new StringBuilder();
+  private int termCount;
   private String longestPart = "";
   private WordPattern.@Nullable Word nearWord;
 
@@ -43,7 +44,9 @@ public final class WordProbes {
   /** Returns null if the patterns have no word, or part of one, that narrows the search. */
   static @Nullable Probe planProbe(int column, Domain domain) {
     WordProbes planner = new WordProbes(column);
-    domain.listRequiredWords().forEach(planner::addWord);
+    for (WordPattern.Word word : domain.listRequiredWords()) {
+      planner.addWord(word);
+    }
     for (LikePattern pattern : domain.listRequiredLikes()) {
       List<String> literals = pattern.listLiterals();
       for (int index = 0; index < literals.size(); index++) {
@@ -89,17 +92,17 @@ public final class WordProbes {
   private void addWord(WordPattern.Word word) {
     if (word.maxEditCount() > 0) {
       nearWord = word;
-    } else if (terms.size() < MAX_TERM_COUNT
+    } else if (termCount < MAX_TERM_COUNT
         && word.spellings().getLast().length() <= WordIndex.MAX_WORD_LENGTH) {
-      terms.add(
-          word.spellings().stream()
-              .map(
-                  spelling ->
-                      '"'
-                          + columnTag
-                          + spelling.replace("\"", "\"\"")
-                          + (word.isPrefix() ? "\"*" : "\""))
-              .collect(Collectors.joining(" OR ", "(", ")")));
+      query.append(termCount++ == 0 ? "((" : " AND (");
+      for (int index = 0; index < word.spellings().size(); index++) {
+        query
+            .append(index == 0 ? "\"" : " OR \"")
+            .append(columnTag)
+            .append(word.spellings().get(index).replace("\"", "\"\""))
+            .append(word.isPrefix() ? "\"*" : "\"");
+      }
+      query.append(')');
     }
   }
 
@@ -138,9 +141,9 @@ public final class WordProbes {
   }
 
   private @Nullable Probe createProbe(int column) {
-    if (!terms.isEmpty()) {
-      String query = "(%s) OR \"%s\"".formatted(String.join(" AND ", terms), columnTag);
-      return new Probe(Probe.Kind.WORDS, column, Arrays.<@Nullable Object>asList(query));
+    if (termCount > 0) {
+      query.append(") OR \"").append(columnTag).append('"');
+      return new Probe(Probe.Kind.WORDS, column, Arrays.<@Nullable Object>asList(query.toString()));
     }
     if (nearWord != null) {
       return createNearProbe(column, nearWord);
