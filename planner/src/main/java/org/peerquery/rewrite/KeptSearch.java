@@ -16,6 +16,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.feature.CellSource;
+import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
 import org.peerquery.rewrite.search.SearchContext;
@@ -38,6 +39,9 @@ final class KeptSearch {
   private final int columnCount;
   private final BitSet strictColumns;
 
+  /** Null unless the trace is that of a wider goal. */
+  private final @Nullable ColumnSelection selection;
+
   /** By peer index, the subqueries that follow from the trace alone. */
   private final @Nullable PeerSubquery[] subqueries;
 
@@ -52,10 +56,24 @@ final class KeptSearch {
   private boolean hasPlannedLimit;
 
   KeptSearch(SearchTrace trace, int columnCount, BitSet strictColumns) {
+    this(trace, columnCount, strictColumns, null);
+  }
+
+  private KeptSearch(
+      SearchTrace trace,
+      int columnCount,
+      BitSet strictColumns,
+      @Nullable ColumnSelection selection) {
+    this.selection = selection;
     this.trace = trace;
     this.columnCount = columnCount;
     this.strictColumns = strictColumns;
     subqueries = new PeerSubquery[trace.getGraph().getPeerCount()];
+  }
+
+  /** Returns the search of a narrower goal, which serves only for {@link #findStoredGoals}. */
+  KeptSearch selectColumns(ColumnSelection narrower) {
+    return new KeptSearch(trace, narrower.wideColumns().size(), narrower.strictColumns(), narrower);
   }
 
   SearchTrace getTrace() {
@@ -144,11 +162,17 @@ final class KeptSearch {
   SubqueryBuilder.StoredGoals findStoredGoals(int peerIndex) {
     SearchContext context = createContext();
     SubqueryBuilder builder = new SubqueryBuilder(trace, peerIndex, context);
+    if (selection != null) {
+      builder.selectColumns(selection);
+    }
     try {
       var _ =
           context.callMetered(
               () -> {
                 builder.addKeptGoals();
+                if (selection != null && builder.needsCodeTableGoals()) {
+                  builder.addCodeTableGoals(null);
+                }
                 return builder;
               });
     } catch (WorkMeter.DeadlineException e) {
@@ -259,7 +283,7 @@ final class KeptSearch {
 
   /** Counts the goals over stored rows halfway to the next call of the growth listener. */
   long estimateBytes() {
-    return trace.estimateBytes()
+    return (selection == null ? trace.estimateBytes() : 0)
         + (long) BYTES_PER_PEER * subqueries.length
         + PlanCache.BYTES_PER_GOAL * 3L / 2 * Integer.highestOneBit(goalCount.get());
   }

@@ -10,6 +10,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledGraphCache;
+import org.peerquery.rewrite.search.SearchLimit;
 import org.peerquery.rewrite.term.TermSizes;
 
 /**
@@ -79,7 +80,7 @@ final class MemoBudget {
           || copy.measureMemoBytes() > SUCCESSOR_SHARE * maxBytes) {
         return;
       }
-      GoalPlanner.planGoal(copy, root, null, deadline, SearchScheduler.IMMEDIATE)
+      GoalPlanner.planGoal(copy, root, null, SearchLimit.NONE, deadline, SearchScheduler.IMMEDIATE)
           .plan()
           .subqueries()
           .forEach(PeerSubquery::findGoals);

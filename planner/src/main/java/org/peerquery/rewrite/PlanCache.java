@@ -11,6 +11,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.search.SearchLimit;
 import org.peerquery.rewrite.term.TermSizes;
 
 /**
@@ -113,7 +114,26 @@ final class PlanCache {
   private void updateInBackground(RootGoal root, Entry entry, CompiledGraph graph, Search search) {
     entry.backgroundVersion = graph.getGraph().version();
     Deadline deadline = Deadline.afterMillis(BACKGROUND_TIMEOUT_MILLIS);
-    updatePlan(root, entry, graph, search, deadline, SearchScheduler.IMMEDIATE);
+    try {
+      updatePlan(root, entry, graph, search, deadline, SearchScheduler.IMMEDIATE);
+    } catch (SearchLimit.ExceededException e) {
+      discardPlan(root);
+    }
+  }
+
+  /** Returns whether {@code root} has a plan of any graph version. */
+  boolean hasPlan(RootGoal root) {
+    Entry entry = entries.getIfPresent(root);
+    return entry != null && entry.plan != null;
+  }
+
+  boolean hasCurrentPlan(RootGoal root, CompiledGraph graph) {
+    Entry entry = entries.getIfPresent(root);
+    return entry != null && findCurrentPlan(entry, graph) != null;
+  }
+
+  void discardPlan(RootGoal root) {
+    entries.invalidate(root);
   }
 
   private static boolean tryLockEntry(Entry entry, Deadline deadline) {

@@ -25,9 +25,12 @@ public final class CpuShare {
     return System.nanoTime() - startNanos;
   }
 
+  public long measureCpuNanos() {
+    return THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+  }
+
   /** Returns the thread's CPU time since this object's creation, divided by the elapsed time. */
   public double measureShare() {
-    return (double) (THREADS.getCurrentThreadCpuTime() - startCpuNanos)
-        / Math.max(1, getElapsedNanos());
+    return (double) measureCpuNanos() / Math.max(1, getElapsedNanos());
   }
 }
