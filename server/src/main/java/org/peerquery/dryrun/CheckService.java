@@ -134,6 +134,10 @@ public final class CheckService {
     return transport.sendRequest(chooseChecker(), CHECK_NETWORK, request.toByteArray(), deadline);
   }
 
+  public RowSource getRows() {
+    return rows;
+  }
+
   private String chooseChecker() {
     List<String> coordinators =
         Releases.listActiveHolders(addressBook.listMembers(), Role.COORDINATOR).stream()

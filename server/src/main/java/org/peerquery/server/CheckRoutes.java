@@ -1,5 +1,6 @@
 package org.peerquery.server;
 
+import org.peerquery.lint.sample.RowSource;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
@@ -35,7 +36,7 @@ final class CheckRoutes {
         "GET",
         "/v1/drafts/{source}/{target}",
         Access.QUERY,
-        call -> draftMapping(call, registry, CHECK_TIMEOUT_MILLIS));
+        call -> draftMapping(call, registry, checks.getRows(), CHECK_TIMEOUT_MILLIS));
     routes.addRoute(
         "POST",
         "/v1/mappings/{name}/check",
@@ -60,7 +61,7 @@ final class CheckRoutes {
                 .thenApply(CheckRoutes::createJsonResponse));
   }
 
-  static ApiResponse draftMapping(ApiCall call, Registry registry, long timeoutMillis) {
+  static ApiResponse draftMapping(ApiCall call, Registry registry, RowSource rows, long timeoutMillis) {
     Function<String, Layout> getLayout =
         peer -> registry.getLayout(peer, OptionalLong.empty(), call.createReadDeadline()).join();
     String source = call.getPathParameter("source");
@@ -77,7 +78,7 @@ final class CheckRoutes {
         meter.callMetered(
             () ->
                 MappingDrafter.draftMapping(
-                    source, getLayout.apply(source), target, getLayout.apply(target))));
+                    source, getLayout.apply(source), target, getLayout.apply(target), rows)));
   }
 
   private static ApiResponse checkLayout(ApiCall call, Registry registry, String localName) {

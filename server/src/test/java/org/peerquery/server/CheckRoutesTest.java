@@ -2,6 +2,7 @@ package org.peerquery.server;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.peerquery.lint.sample.RowSource;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.lang.reflect.Proxy;
@@ -55,7 +56,7 @@ class CheckRoutesTest {
             0,
             disconnection,
             CompletableFuture::new);
-    assertThatThrownBy(() -> CheckRoutes.draftMapping(call, registry, timeoutMillis))
+    assertThatThrownBy(() -> CheckRoutes.draftMapping(call, registry, RowSource.ofRows(Map.of()), timeoutMillis))
         .isInstanceOf(PeerQueryException.class)
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED)
         .hasMessageContaining("the draft did not finish within " + timeoutMillis + " ms");

@@ -3,6 +3,9 @@ package org.peerquery.lint;
 import static org.peerquery.lint.RuleDraft.formatComment;
 import static org.peerquery.lint.RuleDraft.quoteName;
 
+import java.util.Map;
+import java.util.Locale;
+import org.peerquery.lint.sample.RowSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,25 +28,30 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
 /**
- * Drafts a mapping from the names in two layouts. The draft compiles as it is; its guesses need a
+ * Drafts a mapping from the names in two layouts, and from what they and sample values suggest. The draft compiles as it is; its guesses need a
  * review.
  */
 public final class MappingDrafter {
+  /** Ends the line of a value that was paired by its meaning. */
+  public static final String GUESS_MARK = ": a guess; check it";
+
   private final String sourcePeer;
   private final Layout source;
   private final String targetPeer;
   private final Layout target;
+  private final MeaningMatcher meanings;
   private final TablePairing pairing;
   private final List<RuleDraft> rules = new ArrayList<>();
   private final Set<Reference> referencedTargetColumns;
   private final Set<Table> filledTables = new HashSet<>();
 
-  private MappingDrafter(String sourcePeer, Layout source, String targetPeer, Layout target) {
+  private MappingDrafter(String sourcePeer, Layout source, String targetPeer, Layout target, MeaningMatcher meanings) {
     this.sourcePeer = sourcePeer;
     this.source = source;
     this.targetPeer = targetPeer;
     this.target = target;
-    pairing = new TablePairing(source, target);
+    this.meanings = meanings;
+    pairing = new TablePairing(source, target, meanings);
     referencedTargetColumns =
         target.tables().stream()
             .flatMap(table -> table.columns().stream())
@@ -52,8 +60,15 @@ public final class MappingDrafter {
             .collect(Collectors.toSet());
   }
 
+  /** Drafts without sample values. */
   public static String draftMapping(
       String sourcePeer, Layout source, String targetPeer, Layout target) {
+    return draftMapping(sourcePeer, source, targetPeer, target, RowSource.ofRows(Map.of()));
+  }
+
+  /** Blocks for a few seconds if a peer gives no {@code rows}, and then goes on without them. */
+  public static String draftMapping(
+      String sourcePeer, Layout source, String targetPeer, Layout target, RowSource rows) {
     if (sourcePeer.equals(targetPeer) || source.tables().isEmpty() || target.tables().isEmpty()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
@@ -63,15 +78,20 @@ public final class MappingDrafter {
               + targetPeer
               + "'; name two different peers that both publish a table");
     }
-    return new MappingDrafter(sourcePeer, source, targetPeer, target).formatDraft();
+    MeaningMatcher meanings =
+        new MeaningMatcher(
+            ColumnMeanings.readSamples(rows, sourcePeer, source),
+            ColumnMeanings.readSamples(rows, targetPeer, target));
+    return new MappingDrafter(sourcePeer, source, targetPeer, target, meanings).formatDraft();
   }
 
   private String formatDraft() {
-    pairing.listPairs().forEach(pair -> draftRule(pair.source(), pair.target()));
+    pairing.listPairs().forEach(pair -> draftRule(pair.source(), pair.target(), pair.isGuess()));
+    target.tables().stream().filter(table -> !filledTables.contains(table)).toList().forEach(this::draftEntityRules);
     if (rules.isEmpty()) {
       Comparator<Table> byWidth = Comparator.comparingInt(table -> table.columns().size());
       draftRule(
-          Collections.max(source.tables(), byWidth), Collections.max(target.tables(), byWidth));
+          Collections.max(source.tables(), byWidth), Collections.max(target.tables(), byWidth), true);
     }
     StringBuilder text =
         new StringBuilder(
@@ -79,7 +99,7 @@ public final class MappingDrafter {
                     sourcePeer
                         + "_to_"
                         + targetPeer
-                        + ".sql: drafted by matching names. Review each rule, then run 'mapping check'.")
+                        + ".sql: drafted by matching names and their meanings. Review each rule, then run 'mapping check'.")
                 + "\n");
     source
         .tables()
@@ -111,15 +131,26 @@ public final class MappingDrafter {
     return rule;
   }
 
-  private void draftRule(Table from, Table table) {
+  /** {@code isGuess} says that no name shows that the tables correspond. */
+ private void draftRule(Table from, Table table, boolean isGuess) {
     RuleDraft rule = addRule(from, table);
+    Map<Column, Column> guesses = meanings.matchColumns(from, table);
+    // The rows of a code table are the target's own.
+    guesses.keySet().removeIf(this::referencesCodeTable);
     for (Column column : table.columns()) {
       Column match = NameMatcher.findColumn(from, column.name());
-      if (match == null) {
-        match = pairing.findParentReference(from, table, column);
+      boolean isOwnerReference = column.equals(TablePairing.findOwnerReference(table));
+      if (match == null && isOwnerReference) {
+        match = pairing.findParentReference(from, column);
+      } else if (guesses.containsKey(column)) {
+        match = guesses.get(column);
+      }
+      if (isGuess || guesses.containsKey(column)) {
+        rule.markGuess(column);
       }
       if (column.equals(NameMatcher.findPrimaryKey(table))
-          || referencedTargetColumns.contains(new Reference(table, column))) {
+          || referencedTargetColumns.contains(new Reference(table, column))
+          || (match == null && isOwnerReference && pairing.isPaired(from, column.referencedTable()))) {
         rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);
       } else if (match != null
           && !match.local()
@@ -137,9 +168,82 @@ public final class MappingDrafter {
             NameMatcher.isHolderName(column.name()) && !NameMatcher.isHolderName(table.name())
                 ? draftHolder(from, column)
                 : null;
-        rule.assignColumn(column, holder, holder != null);
+        rule.assignColumn(column, holder != null ? holder : draftDetailValue(rule, from, table, column), holder != null);
       }
     }
+  }
+
+  private boolean referencesCodeTable(Column column) {
+    return target.tables().stream()
+        .anyMatch(table -> table.isCodeTable() && table.name().equals(column.referencedTable()));
+  }
+
+  /** Returns a value from a detail table of {@code from}, such as its dates or translations. */
+  private @Nullable String draftDetailValue(RuleDraft rule, Table from, Table table, Column column) {
+    Column key = findIdentity(from);
+    if (key == null || column.local()) {
+      return null;
+    }
+    for (Table detail : source.tables()) {
+      Column reference = TablePairing.findOwnerReference(detail);
+      if (reference == null || !from.name().equals(reference.referencedTable())) {
+        continue;
+      }
+      Column match = NameMatcher.findColumn(detail, column.name());
+      if (match == null) {
+        match = meanings.matchColumns(detail, table).get(column);
+      }
+      if (match != null && !match.local() && formatConversion("s", match, column) != null) {
+        rule.markGuess(column);
+        return formatConversion(rule.joinDetail(sourcePeer, detail, reference, key), match, column);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Fills a detail table of persons, places or subjects from columns of its owner's source, with a
+   * rule for each role.
+   */
+  private void draftEntityRules(Table table) {
+    Column reference = TablePairing.findOwnerReference(table);
+    Set<Meaning> entities = ColumnMeanings.guessTable(table);
+    if (reference == null || entities.size() != 1 || !ColumnMeanings.ENTITIES.containsAll(entities)) {
+      return;
+    }
+    Meaning entity = entities.iterator().next();
+    List<Meaning> owners =
+        entity == Meaning.PERSON
+            ? List.of(Meaning.CREATOR, Meaning.ADDRESSEE, entity)
+            : List.of(entity);
+    for (Table from : source.tables()) {
+      if (pairing.isPaired(from, reference.referencedTable())) {
+        owners.forEach(owner -> draftEntityRule(from, table, reference, entity, owner));
+      }
+    }
+  }
+
+  private void draftEntityRule(
+      Table from, Table table, Column reference, Meaning entity, Meaning owner) {
+    Map<Column, Column> matches = meanings.matchEntity(from, table, entity, owner);
+    if (matches.isEmpty()) {
+      return;
+    }
+    RuleDraft rule = addRule(from, table);
+    rule.assignColumn(reference, formatKey(from.name(), formatIdentity("s", from)), false);
+    for (Column column : table.columns()) {
+      Column match = matches.get(column);
+      if (match != null) {
+        rule.assignColumn(column, draftValue(rule, match, column), false);
+        rule.markGuess(column);
+      } else if (owner != entity && column.equals(meanings.findRoleColumn(table))) {
+        rule.assignColumn(column, Values.formatLiteral(owner.name().toLowerCase(Locale.ROOT)), false);
+        rule.markGuess(column);
+      } else if (!column.equals(reference)) {
+        rule.assignColumn(column, null, false);
+      }
+    }
+    rule.requireValue(matches.values().iterator().next());
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.peerquery.lint;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +28,8 @@ final class RuleDraft {
   private final List<Assignment> assignments = new ArrayList<>();
   private final List<String> defaultedNames = new ArrayList<>();
   private final List<String> joins = new ArrayList<>();
+  private final Map<Table, String> detailAliases = new HashMap<>();
+  private final Set<Column> guessedColumns = new HashSet<>();
   private @Nullable String filter;
 
   RuleDraft(String targetPeer, Table targetTable, String sourcePeer, Table sourceTable) {
@@ -77,6 +82,16 @@ final class RuleDraft {
     return alias;
   }
 
+  /** Like {@link #addLeftJoin}, but joins the detail table {@code table} only once. */
+  String joinDetail(String peer, Table table, Column reference, Column key) {
+    return detailAliases.computeIfAbsent(table, _ -> addLeftJoin(peer, table, reference, key));
+  }
+
+  /** Marks the value of {@code column} as one that the names do not show. */
+  void markGuess(Column column) {
+    guessedColumns.add(column);
+  }
+
   void requireValue(Column column) {
     filter = "s." + quoteName(column.name()) + " IS NOT NULL";
   }
@@ -127,7 +142,7 @@ final class RuleDraft {
           .append(index + 1 < listed.size() ? ", " : " ")
           .append(
               formatComment(
-                  column.name() + (assignment.value() == null ? ": fill in " + hint : "")))
+                  column.name() + (assignment.value() == null ? ": fill in " + hint : guessedColumns.contains(column) ? MappingDrafter.GUESS_MARK : "")))
           .append('\n');
     }
     return text

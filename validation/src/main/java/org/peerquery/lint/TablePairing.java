@@ -13,34 +13,36 @@ import org.peerquery.model.Table;
 
 /**
  * Decides which source table fills which target table. Tables with the same shape, as in the
- * layouts of {@code peer import}, are paired first, and the rest by {@link NameMatcher#findTable}.
+ * layouts of {@code peer import}, are paired first, and the rest by their names or else their meanings.
  */
 final class TablePairing {
   /** Fewer equal columns, as in two lookup tables, can be a coincidence. */
   private static final int MIN_SHAPE_COLUMNS = 5;
 
-  record Pair(Table source, Table target) {}
+  record Pair(Table source, Table target, boolean isGuess) {}
 
   private final Layout source;
   private final Layout target;
   private final List<Pair> pairs = new ArrayList<>();
 
-  TablePairing(Layout source, Layout target) {
+  TablePairing(Layout source, Layout target, MeaningMatcher meanings) {
     this.source = source;
     this.target = target;
     source.tables().forEach(this::pairByShape);
     List<Pair> shapePairs = List.copyOf(pairs);
     for (Table table : target.tables()) {
       Table match = NameMatcher.findTable(source, table);
+      boolean isGuess = match == null;
+      Table from = isGuess ? meanings.findTable(source, table) : match;
       // Two target tables of one shape would get the same rows.
-      if (match != null
+      if (from != null
           && shapePairs.stream()
               .noneMatch(
                   pair ->
                       pair.target().equals(table)
                           || (hasSameShape(pair.target(), table)
-                              && !NameMatcher.matchesName(match.name(), table.name())))) {
-        pairs.add(new Pair(match, table));
+                              && !NameMatcher.matchesName(from.name(), table.name())))) {
+        pairs.add(new Pair(from, table, isGuess));
       }
     }
     pairs.sort(Comparator.comparingInt(pair -> target.tables().indexOf(pair.target())));
@@ -51,15 +53,35 @@ final class TablePairing {
     return pairs;
   }
 
+  /** Returns whether {@code from} fills the table with the name {@code tableName}. */
+  boolean isPaired(Table from, @Nullable String tableName) {
+    return pairs.stream()
+        .anyMatch(pair -> pair.source().equals(from) && pair.target().name().equals(tableName));
+  }
+
   /**
-   * If {@code reference} links the detail table {@code table} to its parent, returns the only
-   * foreign key of {@code from} whose table fills that parent. Otherwise returns null.
+   * Returns the foreign key that makes the rows of {@code table} details of another table's: that
+   * of its {@code records} entry, or that to the table that it is named after.
    */
-  @Nullable Column findParentReference(Table from, Table table, Column reference) {
+  static @Nullable Column findOwnerReference(Table table) {
     String parent = findParent(table);
-    if (parent == null || !reference.local() || !parent.equals(reference.referencedTable())) {
-      return null;
-    }
+    return table.columns().stream()
+        .filter(column -> column.local() && column.referencedTable() != null)
+        .filter(column -> !table.name().equals(column.referencedTable()))
+        .filter(
+            column ->
+                table.recordColumns().equals(List.of(table.columns().indexOf(column)))
+                    || (parent != null && parent.equals(column.referencedTable())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the only foreign key of {@code from} whose table fills the one that {@code reference}
+   * references, or null.
+   */
+  @Nullable Column findParentReference(Table from, Column reference) {
+    String parent = reference.referencedTable();
     Set<String> parents =
         pairs.stream()
             .filter(pair -> pair.target().name().equals(parent))
@@ -89,11 +111,11 @@ final class TablePairing {
     if (table == null) {
       return;
     }
-    pairs.add(new Pair(from, table));
+    pairs.add(new Pair(from, table, false));
     for (Table sourceDetail : listDetails(source, from)) {
       listDetails(target, table).stream()
           .filter(detail -> hasSameShape(sourceDetail, detail))
-          .forEach(detail -> pairs.add(new Pair(sourceDetail, detail)));
+          .forEach(detail -> pairs.add(new Pair(sourceDetail, detail, false)));
     }
   }
 

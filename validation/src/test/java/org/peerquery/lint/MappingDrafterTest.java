@@ -3,6 +3,9 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import org.peerquery.model.Row;
+import org.peerquery.lint.sample.RowSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -51,6 +54,43 @@ class MappingDrafterTest {
         .contains("LEFT JOIN normal.person j1 ON j1.id = s.sender_id", "j1.name, -- SenderName");
     assertThat(graph.saveMapping(outward)).isEmpty();
     assertThat(graph.saveMapping(back)).isEmpty();
+  }
+
+  @Test
+  void guessesColumnsFromTheirMeaningsInOtherLanguages() {
+    graph.addPeers("uster", "fotos: Titel, Dateiname, Entstehungszeitraum, Urheber, UrheberID");
+    graph.addPeers(
+        "paris",
+        "notice: id, titre, date, cote",
+        "notice_personne: notice_id notice, role, nom, autorite");
+    String draft = draftMapping("uster", "paris");
+    assertThat(draft)
+        .contains(
+            "s.\"Titel\", -- titre: a guess",
+            "s.\"Entstehungszeitraum\", -- date: a guess",
+            "NULL -- cote: fill in",
+            "MAKE_KEY('fotos', s.*), -- notice_id",
+            "'creator', -- role: a guess",
+            "s.\"Urheber\", -- nom: a guess",
+            "s.\"UrheberID\" -- autorite: a guess")
+        .doesNotContain("s.\"Dateiname");
+    assertThat(graph.saveMapping(draft)).isEmpty();
+  }
+
+  @Test
+  void guessesAColumnWithAnUnknownNameFromItsValues() {
+    graph.addPeers("cards", "card: titel, f1, f2, f3").addPeers("web", "page: title, date, url");
+    MappingGraph version = graph.getGraph();
+    Row row = Row.of("Ode", "17", "https://example.org/1", "um 1790");
+    assertThat(
+            MappingDrafter.draftMapping(
+                "cards",
+                version.getLayout("cards"),
+                "web",
+                version.getLayout("web"),
+                RowSource.ofRows(Map.of("cards", List.of(List.of(row))))))
+        .contains("s.f3, -- date: a guess", "s.f2 -- url: a guess")
+        .doesNotContain("s.f1");
   }
 
   @Test

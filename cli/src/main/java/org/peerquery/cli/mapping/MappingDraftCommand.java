@@ -1,5 +1,6 @@
 package org.peerquery.cli.mapping;
 
+import org.peerquery.lint.MappingDrafter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.peerquery.cli.ClientCommand;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "draft",
     description =
-        "Prints a first mapping between two peers, guessed from the names in their layouts.")
+        "Prints a first mapping between two peers, guessed from their layouts and sample rows.")
 final class MappingDraftCommand extends ClientCommand {
   @Parameters(
       index = "0",
@@ -56,6 +57,11 @@ final class MappingDraftCommand extends ClientCommand {
 
   private void saveDraft(PeerClient client, String sql) throws IOException {
     String name = source + "_to_" + target;
+    if (sql.contains(MappingDrafter.GUESS_MARK)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_MAPPING,
+          "the draft has guesses, so --save does not save it; print it, review it, and save it with 'mapping put'");
+    }
     SavedMappings saved = SavedMappings.fetchMappings(client, target);
     if (saved.sqlByName().containsKey(name)) {
       throw new PeerQueryException(

@@ -2,6 +2,13 @@ package org.peerquery.cli.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Map;
+import org.peerquery.model.Layout;
+import org.peerquery.lint.MappingDrafter;
+import org.peerquery.sql.MappingParser;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +158,30 @@ class XmlImportTest extends ImportFixture {
             "astronomers.2|Wilhelm Olbers → Franz Xaver von Zach|1802-03-01/1802-04-30|null");
     assertThat(queryCatalog("SELECT role, authority FROM letter_agent LIMIT 2"))
         .containsExactly("sender|https://d-nb.info/gnd/104234644", "addressee|null");
+  }
+
+  private Layout importLayout(String rootNames) throws Exception {
+    List<Path> files = new ArrayList<>();
+    for (String name : rootNames.split(" ", -1)) {
+      files.add(writeFile(name + ".xml", "<" + name + "/>"));
+    }
+    runImport(files.toArray());
+    Path peer = Files.move(directory.resolve("peer"), directory.resolve("peer" + System.nanoTime()));
+    return Catalog.openCatalog(PeerConfig.loadFile(peer.resolve("peer.yaml"))).getLayout();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ead, ead", "TEI, collection", "ead TEI, collection", "TEI, ead TEI", "collection, ead TEI"})
+  void draftBetweenTwoFormatsCopiesEachTableOnce(String sourceRoots, String targetRoots)
+      throws Exception {
+    Map<String, Layout> layouts =
+        Map.of("a", importLayout(sourceRoots), "b", importLayout(targetRoots));
+    String draft = MappingDrafter.draftMapping("a", layouts.get("a"), "b", layouts.get("b"));
+    assertThat(draft).doesNotContain("NULL", MappingDrafter.GUESS_MARK);
+    assertThat(MappingParser.parseMapping("a_to_b", draft, layouts::get).rules())
+        .extracting(rule -> rule.select().from().getFirst().tableIndex())
+        .doesNotHaveDuplicates()
+        .hasSameSizeAs(layouts.get("a").tables());
   }
 
   @Test

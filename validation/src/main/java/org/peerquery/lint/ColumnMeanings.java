@@ -1,0 +1,182 @@
+package org.peerquery.lint;
+
+import static org.peerquery.lint.Meaning.ADDRESSEE;
+import static org.peerquery.lint.Meaning.AUTHORITY;
+import static org.peerquery.lint.Meaning.CREATOR;
+import static org.peerquery.lint.Meaning.DATE;
+import static org.peerquery.lint.Meaning.END;
+import static org.peerquery.lint.Meaning.FORENAME;
+import static org.peerquery.lint.Meaning.HOLDER;
+import static org.peerquery.lint.Meaning.NAME;
+import static org.peerquery.lint.Meaning.PERSON;
+import static org.peerquery.lint.Meaning.PLACE;
+import static org.peerquery.lint.Meaning.RECORD;
+import static org.peerquery.lint.Meaning.START;
+import static org.peerquery.lint.Meaning.SUBJECT;
+import static org.peerquery.lint.Meaning.SURNAME;
+import static org.peerquery.lint.Meaning.URL;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.peerquery.lint.sample.RowSource;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.peerquery.model.Column;
+import org.peerquery.model.DatePeriod;
+import org.peerquery.model.EvaluationMeter;
+import org.peerquery.model.Records;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+
+/** Guesses what the columns of one layout hold, from their names, types and sample values. */
+final class ColumnMeanings {
+  /** What a table's rows can be, apart from records. */
+  static final Set<Meaning> ENTITIES = Set.of(PERSON, PLACE, SUBJECT, HOLDER);
+
+  private static final int SAMPLE_ROW_COUNT = 100;
+  private static final int MAX_SAMPLED_TABLES = 16;
+  private static final long SAMPLE_TIMEOUT_MILLIS = 2000;
+  private static final double MIN_MATCHING_SHARE = 0.8;
+  private static final Predicate<String> AUTHORITY_URI =
+      Pattern.compile("^https?://[^/]*(d-nb\\.info|viaf|geonames|wikidata|id\\.loc\\.gov|idref)")
+          .asPredicate();
+
+  /**
+   * @param extraWordCount the words of the name that {@code meanings} does not account for
+   */
+  record Guess(Set<Meaning> meanings, int extraWordCount) {}
+
+  private final Map<String, List<Row>> samples;
+  private final Map<Table, List<Guess>> guessesByTable = new IdentityHashMap<>();
+
+  private ColumnMeanings(Map<String, List<Row>> samples) {
+    this.samples = samples;
+  }
+
+  /** Reads the first rows of the widest tables. A table whose rows do not arrive has no sample. */
+  static ColumnMeanings readSamples(RowSource rows, String peer, Layout layout) {
+    RowSource.Reader reader =
+        rows.openReader(peer, layout, Deadline.afterMillis(SAMPLE_TIMEOUT_MILLIS));
+    Map<String, CompletableFuture<List<Row>>> replies = new HashMap<>();
+    layout.tables().stream()
+        .sorted(Comparator.comparing(table -> -table.columns().size()))
+        .limit(MAX_SAMPLED_TABLES)
+        .forEach(
+            table -> {
+              List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
+              RowSource.Request request =
+                  new RowSource.Request(
+                      layout.tables().indexOf(table), columns, null, SAMPLE_ROW_COUNT);
+              replies.put(table.name(), reader.readRows(request).exceptionally(_ -> List.of()));
+            });
+    Map<String, List<Row>> samples = new HashMap<>();
+    replies.forEach((table, reply) -> samples.put(table, reply.join()));
+    return new ColumnMeanings(samples);
+  }
+
+  /** Returns a guess for each column. One without meanings matches nothing. */
+  List<Guess> listGuesses(Table table) {
+    return guessesByTable.computeIfAbsent(
+        table, _ -> table.columns().stream().map(column -> guessColumn(table, column)).toList());
+  }
+
+  /** Returns {@code RECORD}, one of {@link #ENTITIES}, another meaning, or none. */
+  static Set<Meaning> guessTable(Table table) {
+    Set<Meaning> meanings = guessName(table.name()).meanings();
+    if (meanings.removeAll(Set.of(CREATOR, ADDRESSEE)) || meanings.equals(Set.of(NAME))) {
+      meanings.add(PERSON);
+    }
+    meanings.remove(NAME);
+    if (meanings.size() > 1) {
+      meanings.remove(RECORD);
+    }
+    return meanings;
+  }
+
+  private static Guess guessName(String name) {
+    EvaluationMeter.chargeIfMetered(EvaluationMeter.MIN_CHARGED_STEPS, 0);
+    Set<Meaning> meanings = EnumSet.noneOf(Meaning.class);
+    int extraWordCount = 0;
+    for (String word : NameMatcher.WORD_BOUNDARY.split(name, -1)) {
+      Set<Meaning> found = word.isEmpty() ? Set.of() : Meaning.findMeanings(word);
+      meanings.addAll(found);
+      extraWordCount += found.isEmpty() ? 1 : 0;
+    }
+    return new Guess(meanings, extraWordCount);
+  }
+
+  private Guess guessColumn(Table table, Column column) {
+    Guess guess = guessName(column.name());
+    Set<Meaning> meanings = guess.meanings();
+    int extraWordCount = guess.extraWordCount();
+    Set<Meaning> tableMeanings = guessTable(table);
+    meanings.remove(RECORD);
+    if (!column.local()) {
+      addValueMeaning(meanings, table, column, !Collections.disjoint(tableMeanings, ENTITIES));
+    }
+    meanings.remove(Meaning.ID);
+    if (!meanings.isEmpty()
+        && Set.of(NAME, AUTHORITY, SURNAME, FORENAME).containsAll(meanings)
+        && ENTITIES.containsAll(tableMeanings)) {
+      meanings.addAll(tableMeanings);
+    }
+    if (!Collections.disjoint(meanings, Set.of(START, END))) {
+      meanings.add(DATE);
+    }
+    // The date and the place of a letter are those of its sending.
+    if (!Collections.disjoint(meanings, Set.of(DATE, PLACE)) && meanings.remove(CREATOR)) {
+      extraWordCount++;
+    }
+    if (!Collections.disjoint(meanings, Set.of(CREATOR, ADDRESSEE))) {
+      meanings.remove(PERSON);
+    }
+    meanings.remove(NAME);
+    return new Guess(meanings, extraWordCount);
+  }
+
+  private void addValueMeaning(
+      Set<Meaning> meanings, Table table, Column column, boolean describesEntity) {
+    int index = table.columns().indexOf(column);
+    List<String> values =
+        samples.getOrDefault(table.name(), List.of()).stream()
+            .map(row -> row.get(index))
+            .filter(Objects::nonNull)
+            .map(Object::toString)
+            .toList();
+    boolean namesEntity = meanings.stream().anyMatch(Set.of(CREATOR, ADDRESSEE, PERSON, PLACE)::contains);
+    if (matchesMost(values, AUTHORITY_URI)
+        || ((describesEntity || namesEntity) && meanings.contains(URL))
+        || (namesEntity && meanings.contains(Meaning.ID))) {
+      meanings.retainAll(Set.of(CREATOR, ADDRESSEE, PERSON, PLACE, SUBJECT, HOLDER));
+      meanings.add(AUTHORITY);
+    } else if (meanings.isEmpty() && matchesMost(values, Records::isWebUrl)) {
+      meanings.add(URL);
+    } else if (column.type() == ValueType.DATE
+        || column.type() == ValueType.PERIOD
+        || (meanings.isEmpty() && matchesMost(values, ColumnMeanings::isLikelyDate))) {
+      meanings.add(DATE);
+    }
+  }
+
+  /** Any small number is a period too. */
+  private static boolean isLikelyDate(String text) {
+    return text.matches("(?s).*\\b(1\\d|20)\\d\\d\\b.*") && DatePeriod.parsePeriod(text) != null;
+  }
+
+  private static boolean matchesMost(List<String> values, Predicate<String> test) {
+    return !values.isEmpty()
+        && values.stream().filter(test).count() >= MIN_MATCHING_SHARE * values.size();
+  }
+}
