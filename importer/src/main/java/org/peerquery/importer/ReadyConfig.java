@@ -3,6 +3,7 @@ package org.peerquery.importer;
 import static org.peerquery.storage.draft.DraftSettings.quoteText;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.peerquery.importer.metadata.RecordTable;
@@ -88,7 +89,7 @@ public final class ReadyConfig {
         files
             .options()
             .listSettings()
-            .forEach((key, value) -> yaml.append("  " + key + ": " + quoteText(value) + "\n"));
+            .forEach((key, value) -> yaml.append("  " + key + ": " + formatValue(value) + "\n"));
       }
       case Source.Endpoint endpoint -> {
         yaml.append("  oai_pmh: " + quoteText(endpoint.url().toString()) + "\n");
@@ -100,6 +101,12 @@ public final class ReadyConfig {
     }
     return "# Each publish of a snapshot first reads this again, and replaces the catalog.\n"
         + formatEach(yaml.toString().lines().toList(), line -> prefix + line + "\n");
+  }
+
+  private static String formatValue(Object value) {
+    return value instanceof List<?> items
+        ? items.stream().map(ReadyConfig::formatValue).collect(Collectors.joining(", ", "[", "]"))
+        : quoteText(value.toString());
   }
 
   private static <T> String formatEach(Collection<T> items, Function<T, String> formatter) {

@@ -1,6 +1,5 @@
 package org.peerquery.server;
 
-import org.peerquery.lint.sample.RowSource;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import org.peerquery.dryrun.CheckService;
 import org.peerquery.dryrun.LayoutCheck;
 import org.peerquery.lint.MappingDrafter;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
@@ -61,7 +61,8 @@ final class CheckRoutes {
                 .thenApply(CheckRoutes::createJsonResponse));
   }
 
-  static ApiResponse draftMapping(ApiCall call, Registry registry, RowSource rows, long timeoutMillis) {
+  static ApiResponse draftMapping(
+      ApiCall call, Registry registry, RowSource rows, long timeoutMillis) {
     Function<String, Layout> getLayout =
         peer -> registry.getLayout(peer, OptionalLong.empty(), call.createReadDeadline()).join();
     String source = call.getPathParameter("source");

@@ -2,7 +2,6 @@ package org.peerquery.server;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.peerquery.lint.sample.RowSource;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.lang.reflect.Proxy;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
@@ -56,7 +56,9 @@ class CheckRoutesTest {
             0,
             disconnection,
             CompletableFuture::new);
-    assertThatThrownBy(() -> CheckRoutes.draftMapping(call, registry, RowSource.ofRows(Map.of()), timeoutMillis))
+    assertThatThrownBy(
+            () ->
+                CheckRoutes.draftMapping(call, registry, RowSource.ofRows(Map.of()), timeoutMillis))
         .isInstanceOf(PeerQueryException.class)
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED)
         .hasMessageContaining("the draft did not finish within " + timeoutMillis + " ms");

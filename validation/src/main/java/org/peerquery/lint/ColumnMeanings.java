@@ -16,25 +16,25 @@ import static org.peerquery.lint.Meaning.SUBJECT;
 import static org.peerquery.lint.Meaning.SURNAME;
 import static org.peerquery.lint.Meaning.URL;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.peerquery.lint.sample.RowSource;
-import org.peerquery.model.Deadline;
-import org.peerquery.model.Layout;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Column;
 import org.peerquery.model.DatePeriod;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.EvaluationMeter;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Records;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
@@ -155,7 +155,8 @@ final class ColumnMeanings {
             .filter(Objects::nonNull)
             .map(Object::toString)
             .toList();
-    boolean namesEntity = meanings.stream().anyMatch(Set.of(CREATOR, ADDRESSEE, PERSON, PLACE)::contains);
+    boolean namesEntity =
+        meanings.stream().anyMatch(Set.of(CREATOR, ADDRESSEE, PERSON, PLACE)::contains);
     if (matchesMost(values, AUTHORITY_URI)
         || ((describesEntity || namesEntity) && meanings.contains(URL))
         || (namesEntity && meanings.contains(Meaning.ID))) {

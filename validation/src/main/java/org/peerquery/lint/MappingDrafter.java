@@ -3,14 +3,13 @@ package org.peerquery.lint;
 import static org.peerquery.lint.RuleDraft.formatComment;
 import static org.peerquery.lint.RuleDraft.quoteName;
 
-import java.util.Map;
-import java.util.Locale;
-import org.peerquery.lint.sample.RowSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.NameMatcher.Reference;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;
@@ -28,8 +28,8 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
 /**
- * Drafts a mapping from the names in two layouts, and from what they and sample values suggest. The draft compiles as it is; its guesses need a
- * review.
+ * Drafts a mapping from the names in two layouts, and from what they and sample values suggest. The
+ * draft compiles as it is; its guesses need a review.
  */
 public final class MappingDrafter {
   /** Ends the line of a value that was paired by its meaning. */
@@ -45,7 +45,8 @@ public final class MappingDrafter {
   private final Set<Reference> referencedTargetColumns;
   private final Set<Table> filledTables = new HashSet<>();
 
-  private MappingDrafter(String sourcePeer, Layout source, String targetPeer, Layout target, MeaningMatcher meanings) {
+  private MappingDrafter(
+      String sourcePeer, Layout source, String targetPeer, Layout target, MeaningMatcher meanings) {
     this.sourcePeer = sourcePeer;
     this.source = source;
     this.targetPeer = targetPeer;
@@ -87,11 +88,16 @@ public final class MappingDrafter {
 
   private String formatDraft() {
     pairing.listPairs().forEach(pair -> draftRule(pair.source(), pair.target(), pair.isGuess()));
-    target.tables().stream().filter(table -> !filledTables.contains(table)).toList().forEach(this::draftEntityRules);
+    target.tables().stream()
+        .filter(table -> !filledTables.contains(table))
+        .toList()
+        .forEach(this::draftEntityRules);
     if (rules.isEmpty()) {
       Comparator<Table> byWidth = Comparator.comparingInt(table -> table.columns().size());
       draftRule(
-          Collections.max(source.tables(), byWidth), Collections.max(target.tables(), byWidth), true);
+          Collections.max(source.tables(), byWidth),
+          Collections.max(target.tables(), byWidth),
+          true);
     }
     StringBuilder text =
         new StringBuilder(
@@ -132,7 +138,7 @@ public final class MappingDrafter {
   }
 
   /** {@code isGuess} says that no name shows that the tables correspond. */
- private void draftRule(Table from, Table table, boolean isGuess) {
+  private void draftRule(Table from, Table table, boolean isGuess) {
     RuleDraft rule = addRule(from, table);
     Map<Column, Column> guesses = meanings.matchColumns(from, table);
     // The rows of a code table are the target's own.
@@ -150,7 +156,9 @@ public final class MappingDrafter {
       }
       if (column.equals(NameMatcher.findPrimaryKey(table))
           || referencedTargetColumns.contains(new Reference(table, column))
-          || (match == null && isOwnerReference && pairing.isPaired(from, column.referencedTable()))) {
+          || (match == null
+              && isOwnerReference
+              && pairing.isPaired(from, column.referencedTable()))) {
         rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);
       } else if (match != null
           && !match.local()
@@ -168,7 +176,10 @@ public final class MappingDrafter {
             NameMatcher.isHolderName(column.name()) && !NameMatcher.isHolderName(table.name())
                 ? draftHolder(from, column)
                 : null;
-        rule.assignColumn(column, holder != null ? holder : draftDetailValue(rule, from, table, column), holder != null);
+        rule.assignColumn(
+            column,
+            holder != null ? holder : draftDetailValue(rule, from, table, column),
+            holder != null);
       }
     }
   }
@@ -179,7 +190,8 @@ public final class MappingDrafter {
   }
 
   /** Returns a value from a detail table of {@code from}, such as its dates or translations. */
-  private @Nullable String draftDetailValue(RuleDraft rule, Table from, Table table, Column column) {
+  private @Nullable String draftDetailValue(
+      RuleDraft rule, Table from, Table table, Column column) {
     Column key = findIdentity(from);
     if (key == null || column.local()) {
       return null;
@@ -208,7 +220,9 @@ public final class MappingDrafter {
   private void draftEntityRules(Table table) {
     Column reference = TablePairing.findOwnerReference(table);
     Set<Meaning> entities = ColumnMeanings.guessTable(table);
-    if (reference == null || entities.size() != 1 || !ColumnMeanings.ENTITIES.containsAll(entities)) {
+    if (reference == null
+        || entities.size() != 1
+        || !ColumnMeanings.ENTITIES.containsAll(entities)) {
       return;
     }
     Meaning entity = entities.iterator().next();
@@ -237,7 +251,8 @@ public final class MappingDrafter {
         rule.assignColumn(column, draftValue(rule, match, column), false);
         rule.markGuess(column);
       } else if (owner != entity && column.equals(meanings.findRoleColumn(table))) {
-        rule.assignColumn(column, Values.formatLiteral(owner.name().toLowerCase(Locale.ROOT)), false);
+        rule.assignColumn(
+            column, Values.formatLiteral(owner.name().toLowerCase(Locale.ROOT)), false);
         rule.markGuess(column);
       } else if (!column.equals(reference)) {
         rule.assignColumn(column, null, false);

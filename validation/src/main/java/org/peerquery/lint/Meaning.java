@@ -1,8 +1,8 @@
 package org.peerquery.lint;
 
-import java.util.List;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.peerquery.logic.Words;
@@ -70,7 +70,9 @@ enum Meaning {
     String word = String.join("", Words.listWords(spelling).getFirst());
     Set<Meaning> meanings = splitWord(word);
     // The last part of a compound is its head.
-    for (int index = 1; meanings.isEmpty() && index <= word.length() - MIN_COMPOUND_PART_LENGTH; index++) {
+    for (int index = 1;
+        meanings.isEmpty() && index <= word.length() - MIN_COMPOUND_PART_LENGTH;
+        index++) {
       Meaning head = BY_WORD.get(word.substring(index));
       if (head != null) {
         meanings.add(head);

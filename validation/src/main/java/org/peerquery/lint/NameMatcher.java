@@ -21,8 +21,7 @@ import org.peerquery.model.ValueType;
 
 /** Guesses which tables and columns of two layouts correspond, from their names alone. */
 final class NameMatcher {
-  static final Pattern WORD_BOUNDARY =
-      Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})");
+  static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})");
   private static final Set<String> FILLER_WORDS = Set.of("id", "ref", "key", "name");
   private static final Set<String> HOLDER_WORDS =
       Set.of("holder", "holding", "institution", "repository", "archive", "library", "owner");

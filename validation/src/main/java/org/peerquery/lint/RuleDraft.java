@@ -1,10 +1,10 @@
 package org.peerquery.lint;
 
-import java.util.Map;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -142,7 +142,10 @@ final class RuleDraft {
           .append(index + 1 < listed.size() ? ", " : " ")
           .append(
               formatComment(
-                  column.name() + (assignment.value() == null ? ": fill in " + hint : guessedColumns.contains(column) ? MappingDrafter.GUESS_MARK : "")))
+                  column.name()
+                      + (assignment.value() == null
+                          ? ": fill in " + hint
+                          : guessedColumns.contains(column) ? MappingDrafter.GUESS_MARK : "")))
           .append('\n');
     }
     return text

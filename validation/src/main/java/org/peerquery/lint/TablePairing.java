@@ -13,7 +13,8 @@ import org.peerquery.model.Table;
 
 /**
  * Decides which source table fills which target table. Tables with the same shape, as in the
- * layouts of {@code peer import}, are paired first, and the rest by their names or else their meanings.
+ * layouts of {@code peer import}, are paired first, and the rest by their names or else their
+ * meanings.
  */
 final class TablePairing {
   /** Fewer equal columns, as in two lookup tables, can be a coincidence. */

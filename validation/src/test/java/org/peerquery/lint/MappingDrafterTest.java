@@ -3,21 +3,21 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import org.peerquery.model.Row;
-import org.peerquery.lint.sample.RowSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.sql.TestLayouts;
@@ -25,7 +25,7 @@ import org.peerquery.sql.TestLayouts;
 class MappingDrafterTest {
   private final TestGraph graph =
       new TestGraph()
-          .addPeers("flat", "letters: id, title, SenderName, year, holder")
+          .addPeers("flat", "letters: id, title, SenderName, year")
           .addPeers(
               "normal",
               "letter: id, title, sender_id person, year integer, repository_id repository, note",
@@ -81,7 +81,7 @@ class MappingDrafterTest {
   void guessesAColumnWithAnUnknownNameFromItsValues() {
     graph.addPeers("cards", "card: titel, f1, f2, f3").addPeers("web", "page: title, date, url");
     MappingGraph version = graph.getGraph();
-    Row row = Row.of("Ode", "17", "https://example.org/1", "um 1790");
+    Row row = new Row(new Object[] {"Ode", "17", "https://example.org/1", "um 1790"});
     assertThat(
             MappingDrafter.draftMapping(
                 "cards",

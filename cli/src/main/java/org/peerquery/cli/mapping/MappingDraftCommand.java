@@ -1,12 +1,12 @@
 package org.peerquery.cli.mapping;
 
-import org.peerquery.lint.MappingDrafter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
+import org.peerquery.lint.MappingDrafter;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Command;

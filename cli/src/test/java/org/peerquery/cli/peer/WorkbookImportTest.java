@@ -72,9 +72,13 @@ class WorkbookImportTest extends ImportFixture {
       addRow(sheet, 1, "Name", "Title");
       addRow(sheet, 2, name, "Ode");
     }
+    addRow(workbook.createSheet("Read me"), 0, "Ask the archivist");
     Path file = saveWorkbook();
     assertThat(runFailingImport(file)).contains("sheet Letters 1790, line 2", "--header-line");
-    runImport(file, "--header-line", 2);
+    runImport(file, "--header-line", 2, "--sheet", "Letters 1790", "--sheet", "Persons");
+    assertThat(directory.resolve("peer/peer.yaml"))
+        .content()
+        .contains("sheets: [\"Letters 1790\", Persons]");
     assertThat(queryCatalog("SELECT * FROM letters_1790, persons"))
         .containsExactly("Letters 1790|Ode|Persons|Ode");
   }

@@ -2,21 +2,21 @@ package org.peerquery.cli.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Map;
-import org.peerquery.model.Layout;
-import org.peerquery.lint.MappingDrafter;
-import org.peerquery.sql.MappingParser;
-import org.peerquery.storage.catalog.Catalog;
-import org.peerquery.storage.config.PeerConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.lint.MappingDrafter;
+import org.peerquery.model.Layout;
+import org.peerquery.sql.MappingParser;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
 
 class XmlImportTest extends ImportFixture {
   private Path writeFindingAid(String prolog, String components) throws Exception {
@@ -166,12 +166,19 @@ class XmlImportTest extends ImportFixture {
       files.add(writeFile(name + ".xml", "<" + name + "/>"));
     }
     runImport(files.toArray());
-    Path peer = Files.move(directory.resolve("peer"), directory.resolve("peer" + System.nanoTime()));
+    Path peer =
+        Files.move(directory.resolve("peer"), directory.resolve("peer" + System.nanoTime()));
     return Catalog.openCatalog(PeerConfig.loadFile(peer.resolve("peer.yaml"))).getLayout();
   }
 
   @ParameterizedTest
-  @CsvSource({"ead, ead", "TEI, collection", "ead TEI, collection", "TEI, ead TEI", "collection, ead TEI"})
+  @CsvSource({
+    "ead, ead",
+    "TEI, collection",
+    "ead TEI, collection",
+    "TEI, ead TEI",
+    "collection, ead TEI"
+  })
   void draftBetweenTwoFormatsCopiesEachTableOnce(String sourceRoots, String targetRoots)
       throws Exception {
     Map<String, Layout> layouts =

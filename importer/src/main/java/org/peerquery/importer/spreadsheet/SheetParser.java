@@ -12,6 +12,7 @@ import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.importer.xml.ProgressStream;
 import org.peerquery.importer.xml.XmlElement;
 import org.peerquery.importer.xml.XmlReader;
+import org.peerquery.model.PeerQueryException;
 
 /** Streams the rows of one sheet. A row's line is its number in the sheet. */
 final class SheetParser implements RowParser {
@@ -25,6 +26,8 @@ final class SheetParser implements RowParser {
 
   /** The sheet is read several times, and each row is noted once. */
   private long lastNotedLine;
+
+  private boolean hasNotedMergedCells;
 
   SheetParser(Path file, String name, PackagePart part, CellDecoder decoder, ImportNotes notes) {
     this.file = file;
@@ -51,6 +54,12 @@ final class SheetParser implements RowParser {
   @Override
   public boolean isDelimited() {
     return false;
+  }
+
+  @Override
+  public PeerQueryException createError(long line, String message) {
+    return RowParser.super.createError(
+        line, message + " To leave this sheet out, name the others with --sheet.");
   }
 
   boolean hasRows() throws IOException, SQLException {
@@ -81,6 +90,13 @@ final class SheetParser implements RowParser {
                     new CsvRow(line, cells, Math.max(columnCount, cells.size()), List.of(), 0))) {
               return;
             }
+          }
+        } else if (reader.getName().equals("mergeCells") && !hasNotedMergedCells) {
+          hasNotedMergedCells = true;
+          while (reader.nextChild()) {
+            notes.addNote(
+                "merged ranges, of which only the first cell has the value",
+                reader.readElement().getAttribute("ref") + " in " + getOrigin());
           }
         } else {
           reader.skipElement();

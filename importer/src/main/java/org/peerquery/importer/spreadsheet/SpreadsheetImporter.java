@@ -65,6 +65,7 @@ public final class SpreadsheetImporter {
       List<Path> files, Connection connection, Path temporaryDirectory)
       throws IOException, SQLException {
     List<Workbook> workbooks = new ArrayList<>();
+    Set<String> missingSheets = new LinkedHashSet<>(options.sheets());
     try {
       for (Path file : files) {
         String fileName = String.valueOf(file.getFileName()).replaceFirst("\\.\\w+$", "");
@@ -73,10 +74,17 @@ public final class SpreadsheetImporter {
           continue;
         }
         workbooks.add(new Workbook(file, notes));
-        List<SheetParser> sheets = workbooks.getLast().listSheets(temporaryDirectory);
+        List<SheetParser> sheets =
+            workbooks.getLast().listSheets(options.sheets(), temporaryDirectory);
+        sheets.forEach(sheet -> missingSheets.remove(sheet.getName()));
         for (SheetParser sheet : sheets) {
           addInput(sheets.size() == 1 ? fileName : sheet.getName(), sheet);
         }
+      }
+      if (!missingSheets.isEmpty()) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_REQUEST,
+            "--sheet names no sheet with a value: " + missingSheets + ".");
       }
       List<ImportedTable> tables = new ArrayList<>();
       for (Map.Entry<String, RowParser> input : inputsByName.entrySet()) {

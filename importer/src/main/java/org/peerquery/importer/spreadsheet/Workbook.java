@@ -43,8 +43,9 @@ final class Workbook implements AutoCloseable {
     }
   }
 
-  /** Lists the visible sheets that have a value. */
-  List<SheetParser> listSheets(Path temporaryDirectory) throws IOException, SQLException {
+  /** Lists the sheets that have a value, among {@code names} or else among the visible ones. */
+  List<SheetParser> listSheets(List<String> names, Path temporaryDirectory)
+      throws IOException, SQLException {
     List<SheetParser> sheets = new ArrayList<>();
     try {
       XSSFReader reader = new XSSFReader(archive);
@@ -68,7 +69,10 @@ final class Workbook implements AutoCloseable {
         parts.next().close();
         SheetParser sheet =
             new SheetParser(file, parts.getSheetName(), parts.getSheetPart(), decoder, notes);
-        if (hiddenNames.contains(parts.getSheetName())) {
+        if (!names.isEmpty() && !names.contains(parts.getSheetName())) {
+          continue;
+        }
+        if (names.isEmpty() && hiddenNames.contains(parts.getSheetName())) {
           notes.addNote("hidden sheets that were omitted", sheet.getOrigin());
         } else if (sheet.hasRows()) {
           sheets.add(sheet);
@@ -79,7 +83,11 @@ final class Workbook implements AutoCloseable {
     }
     if (sheets.isEmpty()) {
       throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST, file + ": no visible sheet has a value.");
+          ErrorCode.INVALID_REQUEST,
+          file
+              + (names.isEmpty()
+                  ? ": no visible sheet has a value."
+                  : ": none of the sheets " + names + " has a value."));
     }
     return sheets;
   }

@@ -3,6 +3,7 @@ package org.peerquery.storage.config;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.peerquery.model.ValueType;
  * @param quoting whether quotes enclose cells
  * @param allowsShortRows whether a row may omit its empty last cells
  * @param hasHeader false if the first row is a record
+ * @param sheets the sheets of workbooks to import, or none for all that are visible
  * @param types overrides by {@code table.column}
  */
 public record ImportOptions(
@@ -25,10 +27,11 @@ public record ImportOptions(
     @Nullable Integer headerLine,
     @Nullable Character decimalSeparator,
     @Nullable String datePattern,
+    List<String> sheets,
     Map<String, ValueType> types) {
   public static final ImportOptions DEFAULT =
       new ImportOptions(
-          StandardCharsets.UTF_8, null, null, false, true, null, null, null, Map.of());
+          StandardCharsets.UTF_8, null, null, false, true, null, null, null, List.of(), Map.of());
 
   /** Throws {@link IllegalArgumentException} with the name of the command line option. */
   public ImportOptions {
@@ -51,12 +54,12 @@ public record ImportOptions(
    * Lists what differs from the default, by its key under {@code source}. The catalog has the
    * types.
    */
-  public Map<String, String> listSettings() {
-    Map<String, String> settings = new LinkedHashMap<>();
+  public Map<String, Object> listSettings() {
+    Map<String, Object> settings = new LinkedHashMap<>();
     BiConsumer<String, @Nullable Object> addSetting =
         (key, value) -> {
           if (value != null) {
-            settings.put(key, value.toString());
+            settings.put(key, value);
           }
         };
     addSetting.accept("encoding", encoding.equals(DEFAULT.encoding) ? null : encoding);
@@ -67,6 +70,7 @@ public record ImportOptions(
     addSetting.accept("header_line", headerLine);
     addSetting.accept("decimal_separator", decimalSeparator);
     addSetting.accept("date_format", datePattern);
+    addSetting.accept("sheets", sheets.isEmpty() ? null : sheets);
     return settings;
   }
 }

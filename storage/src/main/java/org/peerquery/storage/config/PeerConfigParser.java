@@ -292,7 +292,8 @@ final class PeerConfigParser {
                 "no_header",
                 "header_line",
                 "decimal_separator",
-                "date_format"));
+                "date_format",
+                "sheets"));
     Node files = settings.get("files");
     List<String> patterns =
         files instanceof ScalarNode ? List.of(readText(files)) : readList(files, this::readText);
@@ -316,6 +317,7 @@ final class PeerConfigParser {
                 : null,
             readCharacter(settings, "decimal_separator"),
             readOptionalText(settings.get("date_format")),
+            readList(settings.get("sheets"), this::readText),
             Map.of()));
   }
 
