@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * samples keeps a few slow peers from slowing their group.
  *
  * <p>Under heavy load every peer gets a message in each interval, so the minimum then grows with
- * the rate of calls. Confined to the event loop.
+ * the rate of queries. Confined to the event loop.
  */
 final class BatchInterval {
   private static final int WINDOW_SIZE = 31;
@@ -25,8 +25,8 @@ final class BatchInterval {
   /** The delay that sending and reading a whole group's messages causes on an idle machine. */
   private static final long TOLERATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** The minimum is multiplied by the rate of calls divided by this, from 1 to the maximum. */
-  private static final double BASE_CALLS_PER_SECOND = 128;
+  /** The minimum is multiplied by the rate of queries divided by this, from 1 to the maximum. */
+  private static final double BASE_QUERIES_PER_SECOND = 128;
 
   private static final double MAX_LOAD_FACTOR = 3;
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -39,7 +39,7 @@ final class BatchInterval {
   private double intervalNanos;
   private double loadFactor = 1;
   private long windowStartNanos;
-  private int windowCallCount;
+  private long windowQueryCount;
 
   /** Creates an interval of {@code minMillis} plus {@code gain} times the delay. */
   BatchInterval(long minMillis, long maxMillis, long gain) {
@@ -57,15 +57,16 @@ final class BatchInterval {
     return (long) Math.min((double) maxNanos, Math.max(intervalNanos, loadFactor * minNanos));
   }
 
-  void recordCall(long nowNanos) {
+  /** {@code queryCount} must be positive. */
+  void recordQueries(int queryCount, long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
-    if (windowCallCount == 0 || elapsedNanos >= RATE_WINDOW_NANOS) {
-      double callsPerSecond = windowCallCount * 1e9 / Math.max(1, elapsedNanos);
-      loadFactor = Math.clamp(callsPerSecond / BASE_CALLS_PER_SECOND, 1, MAX_LOAD_FACTOR);
+    if (windowQueryCount == 0 || elapsedNanos >= RATE_WINDOW_NANOS) {
+      double queriesPerSecond = windowQueryCount * 1e9 / Math.max(1, elapsedNanos);
+      loadFactor = Math.clamp(queriesPerSecond / BASE_QUERIES_PER_SECOND, 1, MAX_LOAD_FACTOR);
       windowStartNanos = nowNanos;
-      windowCallCount = 0;
+      windowQueryCount = 0;
     }
-    windowCallCount++;
+    windowQueryCount += queryCount;
   }
 
   void recordQueueingDelay(long delayNanos) {

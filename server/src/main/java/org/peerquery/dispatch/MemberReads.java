@@ -123,8 +123,11 @@ final class MemberReads {
 
   void startCalls() {
     collector.addCancellation(scope::close);
-    // A later round, or one after slow planning, has seen a batch pass.
-    Priority livePriority = 2 * confirmedCount > liveCount ? Priority.URGENT : Priority.BATCHED;
+    // A later round, a repetition, or a round after slow planning has seen a batch pass.
+    Priority livePriority =
+        2 * confirmedCount > liveCount || dispatch.selection().snapshot() != null
+            ? Priority.URGENT
+            : Priority.BATCHED;
     scope.sendRequests(firstRequests, livePriority);
     recordReads.startFetches(scope, livePriority);
     predictions.forEach(this::confirmPrediction);

@@ -23,7 +23,9 @@ import org.peerquery.model.UnreachedReason;
  */
 final class SummaryChecker {
   /** Under load, the queries of one interval share a sweep. */
-  private static final long INTERVAL_MILLIS = 8;
+  private static final long MIN_INTERVAL_MILLIS = 8;
+
+  private static final long MAX_INTERVAL_MILLIS = 24;
 
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SWEEP_TIMEOUT_MILLIS = 5_000;
@@ -66,16 +68,26 @@ final class SummaryChecker {
   /** Only the event loop adds and removes entries. */
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
 
+  /** The queries since the last sweep. */
+  private int queryCount;
+
   SummaryChecker(EventLoop eventLoop, TargetRouter router) {
     this.eventLoop = eventLoop;
     this.router = router;
-    this.scheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(INTERVAL_MILLIS));
+    this.scheduler =
+        new FlushScheduler(
+            eventLoop, new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, 0));
   }
 
   /** Starts a sweep soon, for a query that has begun. Thread-safe. */
   void requestSweep() {
     if (!entries.isEmpty() && !eventLoop.isShuttingDown()) {
-      eventLoop.execute(() -> scheduler.requestFlush(sweepTask));
+      eventLoop.execute(
+          () -> {
+            queryCount++;
+            scheduler.getInterval().recordQueries(1, System.nanoTime());
+            scheduler.requestFlush(sweepTask);
+          });
     }
   }
 
@@ -113,6 +125,7 @@ final class SummaryChecker {
     if (!entries.isEmpty()) {
       new Sweep(nowNanos).sendChecks();
     }
+    queryCount = 0;
   }
 
   private final class Sweep implements ResultListener {
@@ -133,7 +146,7 @@ final class SummaryChecker {
       }
       Future<?> timer =
           eventLoop.schedule(this::expireChecks, SWEEP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-      RequestHeader header = RequestHeader.createCheckHeader(deadline);
+      RequestHeader header = RequestHeader.createCheckHeader(deadline, queryCount);
       deadline.addCancelListener(router.sendTargets(header, targets, HEDGE_DELAY_MILLIS, this));
       deadline.addCancelListener(() -> timer.cancel(false));
     }

@@ -185,7 +185,7 @@ final class TargetRouter {
             context,
             groupSupplier.get(),
             _ -> relay,
-            RequestHeader.createCheckHeader(Deadline.afterMillis(PROBE_TIMEOUT_MILLIS)),
+            RequestHeader.createCheckHeader(Deadline.afterMillis(PROBE_TIMEOUT_MILLIS), 0),
             peers.stream().map(Target::ofCheck).toList(),
             (index, result) -> listener.accept(peers.get(index), Results.isEmpty(result)));
     delivery.startCalls(excludedRelays, 0);

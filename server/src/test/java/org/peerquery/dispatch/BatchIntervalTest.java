@@ -9,13 +9,13 @@ class BatchIntervalTest {
   private final BatchInterval interval = new BatchInterval(10, 200, 10);
 
   @Test
-  void minimumFollowsTheRateOfCalls() {
+  void minimumFollowsTheRateOfQueries() {
     BatchInterval interval = new BatchInterval(25, 200, 4);
     long nowNanos = 0;
-    for (int[] rateAndMillis : new int[][] {{100, 25}, {256, 50}, {2_000, 75}, {1, 25}}) {
-      for (int count = 0; count < 2 * rateAndMillis[0]; count++) {
-        nowNanos += 1_000_000_000 / rateAndMillis[0];
-        interval.recordCall(nowNanos);
+    for (int[] rateAndMillis : new int[][] {{100, 25}, {256, 50}, {2_000, 75}, {2, 25}}) {
+      for (int count = 0; count < 2 * rateAndMillis[0]; count += 2) {
+        nowNanos += 2_000_000_000 / rateAndMillis[0];
+        interval.recordQueries(2, nowNanos);
       }
       assertThat(Math.round(interval.getNanos() / 1e6)).isEqualTo(rateAndMillis[1]);
     }
