@@ -292,6 +292,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public void queueTask(Runnable task) {
+    executeTask(task);
+  }
+
+  @Override
   public TransportCounters getCounters() {
     return context.meter().getCounters();
   }

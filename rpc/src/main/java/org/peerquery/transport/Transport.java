@@ -97,5 +97,10 @@ public interface Transport {
   /** Times a TCP handshake with {@code peer}, which costs neither end a TLS handshake. */
   CompletableFuture<Long> measureRoundTripNanos(String peer);
 
+  /** Runs {@code task} behind the messages and tasks that wait for the event loop. */
+  default void queueTask(Runnable task) {
+    task.run();
+  }
+
   TransportCounters getCounters();
 }

@@ -2,6 +2,7 @@ package org.peerquery.coordinate;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -41,8 +42,7 @@ final class Coordinator implements AutoCloseable {
   private final QueryCounters counters;
   private final UnaryOperator<String> fullNames;
   private final WorkerPool workers = new WorkerPool();
-  private final AdmissionController admission =
-      new AdmissionController(Runtime.getRuntime().availableProcessors(), workers);
+  private final AdmissionController admission;
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final WithdrawnCodeRows withdrawnCodeRows = new WithdrawnCodeRows();
@@ -56,8 +56,11 @@ final class Coordinator implements AutoCloseable {
       GraphSource graphs,
       Dispatcher dispatcher,
       QueryCounters counters,
-      UnaryOperator<String> fullNames) {
+      UnaryOperator<String> fullNames,
+      Executor eventLoop) {
     this.fullNames = fullNames;
+    admission =
+        new AdmissionController(Runtime.getRuntime().availableProcessors(), workers, eventLoop);
     this.name = name;
     this.graphs = graphs;
     this.dispatcher = dispatcher;
@@ -121,10 +124,6 @@ final class Coordinator implements AutoCloseable {
 
   long getMeanWaitNanos() {
     return admission.getMeanWaitNanos();
-  }
-
-  void recordLateRead() {
-    admission.recordLateRead();
   }
 
   @Override
@@ -242,7 +241,9 @@ final class Coordinator implements AutoCloseable {
     try (permit) {
       permit.recordStart();
       dispatcher.prepareQuery();
-      return getPipeline().runQuery(call, view, deadline, permit, permit);
+      QueryReply reply = getPipeline().runQuery(call, view, deadline, permit, permit);
+      permit.recordAnswer();
+      return reply;
     }
   }
 

@@ -11,7 +11,9 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
+import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 
 /**
@@ -23,6 +25,7 @@ final class CoordinatorHost implements AutoCloseable {
   private final AddressBook addressBook;
   private final CoordinatorRanking ranking;
   private final Supplier<Coordinator> coordinatorFactory;
+  private final CoordinatorOutage outage;
   private @Nullable Coordinator coordinator;
 
   CoordinatorHost(
@@ -34,6 +37,7 @@ final class CoordinatorHost implements AutoCloseable {
     this.addressBook = addressBook;
     this.ranking = ranking;
     this.coordinatorFactory = coordinatorFactory;
+    outage = new CoordinatorOutage(transport, ranking::getCoordinators);
   }
 
   synchronized Coordinator getCoordinator() {
@@ -41,12 +45,6 @@ final class CoordinatorHost implements AutoCloseable {
       coordinator = coordinatorFactory.get();
     }
     return coordinator;
-  }
-
-  synchronized void recordLateRead() {
-    if (coordinator != null) {
-      coordinator.recordLateRead();
-    }
   }
 
   CompletableFuture<byte[]> handleForwardedQuery(Message message) {
@@ -79,15 +77,22 @@ final class CoordinatorHost implements AutoCloseable {
   /** A query for a stand-in never has the option to decline. */
   private ForwardedQuery checkRole(ForwardedQuery query) {
     if (!ranking.getCoordinators().contains(transport.getLocalName())
-        && (query.mayDecline() || !StandIns.areAllowed(addressBook))) {
+        && (query.mayDecline() || !mayStandIn())) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
     }
     return query;
   }
 
+  boolean mayStandIn() {
+    Member local = addressBook.findMember(transport.getLocalName());
+    return StandIns.isSmallNetwork(addressBook)
+        || (local != null && local.hasRole(Role.VOTER) && outage.confirmOutage());
+  }
+
   @Override
   public synchronized void close() {
+    outage.stopProbes();
     if (coordinator != null) {
       coordinator.close();
     }

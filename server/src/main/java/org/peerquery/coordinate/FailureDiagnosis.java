@@ -1,20 +1,16 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.coordinate.admission.AskerBackoff;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 
 /** Replaces the error of a query's last attempt where that misleads the client. */
 final class FailureDiagnosis {
-  /** A query that started with less time can miss its deadline on an idle network too. */
-  private static final long MIN_SUFFICIENT_MILLIS = 100;
 
   private FailureDiagnosis() {}
 
   /** {@code initialMillis} is what was left of {@code timeoutMillis} for the first attempt. */
-  static Throwable diagnoseFailure(
-      Throwable failure, long timeoutMillis, long initialMillis, AskerBackoff backoff) {
+  static Throwable diagnoseFailure(Throwable failure, long timeoutMillis, long initialMillis) {
     ErrorCode code = QueryRouter.getErrorCode(failure);
     if (code == ErrorCode.OUTCOME_UNKNOWN) {
       // A query changes nothing, so its outcome is known.
@@ -31,14 +27,7 @@ final class FailureDiagnosis {
               .formatted(initialMillis),
           failure);
     }
-    if (code == ErrorCode.DEADLINE_EXCEEDED
-        && initialMillis >= MIN_SUFFICIENT_MILLIS
-        && backoff.recordMissedDeadline()) {
-      return new PeerQueryException(
-          ErrorCode.OVERLOADED,
-          "this peer has more queries in progress than finish within their timeout_ms; retry later",
-          failure);
-    }
+
     return failure;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.admission.BulkQueryLimits;
 import org.peerquery.coordinate.coverage.NameTable;
@@ -23,13 +24,19 @@ import org.peerquery.wire.Messages;
  * <p>A query only reads, so it can be sent again whatever became of an attempt. It goes to one
  * coordinator after another while they are down or starting, and to a second one if the first is
  * busy or cannot confirm the version. Those that were starting are then asked without the option to
- * decline. If no coordinator is alive, it goes to one of the {@link StandIns}, and last to this
- * peer itself.
+ * decline. If no coordinator is alive, it goes to one of the {@link StandIns}. Failing that, it
+ * runs at this peer in a small network, and in a large one waits for a coordinator to return.
  *
  * <p>An attempt that ends without a reply may have ended its process, so those are limited.
  */
 final class QueryForwarder implements AutoCloseable {
   private static final int MAX_REMOTE_STAND_IN_COUNT = 2;
+
+  /** A pause of the coordinators, as for garbage collection, makes them all look dead. */
+  private static final long MAX_OUTAGE_WAIT_MILLIS = 3_000;
+
+  private static final long OUTAGE_POLL_MILLIS = 50;
+  private static final long STAND_IN_RETRY_MILLIS = 500;
 
   private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -63,6 +70,9 @@ final class QueryForwarder implements AutoCloseable {
 
   /** Until when the latest refusal by a coordinator counts as evidence of overload. */
   private volatile long overloadEndNanos = System.nanoTime();
+
+  /** When a voter of a large network is next asked to stand in, after it has failed to. */
+  private volatile Deadline standInRetry = Deadline.afterMillis(0);
 
   QueryForwarder(
       Transport transport,
@@ -103,8 +113,8 @@ final class QueryForwarder implements AutoCloseable {
     return !ranking.getCoordinators().isEmpty() && System.nanoTime() - overloadEndNanos < 0;
   }
 
-  private boolean mayStandIn() {
-    return ranking.getCoordinators().isEmpty() || StandIns.areAllowed(addressBook);
+  private boolean mayRunLocally() {
+    return ranking.getCoordinators().isEmpty() || StandIns.isSmallNetwork(addressBook);
   }
 
   /** The attempts of one query, which never overlap. */
@@ -121,6 +131,7 @@ final class QueryForwarder implements AutoCloseable {
     private boolean wasDeclined;
     private boolean hasLostAttempt;
     private int standInCount;
+    private @Nullable Deadline outageWait;
 
     Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
       this.call = call;
@@ -142,16 +153,12 @@ final class QueryForwarder implements AutoCloseable {
             new PeerQueryException(
                 ErrorCode.OVERLOADED, "the coordinators are too busy to respond; retry later"));
         return;
-      } else if (chosen == null && !mayStandIn()) {
-        response.completeExceptionally(
-            new PeerQueryException(
-                ErrorCode.UNAVAILABLE,
-                "none of the "
-                    + ranking.getCoordinators().size()
-                    + " coordinators responds; retry later, or give another member the coordinator role"));
-        return;
       }
       String target = chosen != null ? chosen : chooseStandIn();
+      if (target == null) {
+        awaitCoordinator();
+        return;
+      }
       NameTable names = responseWriter.getNames();
       ForwardedQuery query =
           new ForwardedQuery(
@@ -162,7 +169,7 @@ final class QueryForwarder implements AutoCloseable {
       long startNanos = System.nanoTime();
       CompletableFuture<QueryReply> reply =
           target.equals(transport.getLocalName())
-              ? host.coordinateQuery(query, deadline)
+              ? coordinateLocally(query, chosen == null)
               : sendQuery(target, query)
                   .thenApply(payload -> Messages.parseMessage(QueryReply.parser(), payload));
       ranking.addActiveCount(target, 1);
@@ -202,6 +209,15 @@ final class QueryForwarder implements AutoCloseable {
                       failUnlessDeparted(target, failure);
                     }
                   });
+    }
+
+    private CompletableFuture<QueryReply> coordinateLocally(
+        ForwardedQuery query, boolean standsIn) {
+      return !standsIn || mayRunLocally() || host.mayStandIn()
+          ? host.coordinateQuery(query, deadline)
+          : CompletableFuture.failedFuture(
+              new PeerQueryException(
+                  ErrorCode.UNAVAILABLE, "no coordinator responds; retry later"));
     }
 
     /**
@@ -255,7 +271,32 @@ final class QueryForwarder implements AutoCloseable {
       return isFirstLoss && call.request().body().length <= MAX_RESENT_BODY_BYTES;
     }
 
-    private String chooseStandIn() {
+    /** Repeats {@link #sendAttempt} until half of the time that was left has passed. */
+    private void awaitCoordinator() {
+      if (outageWait == null) {
+        outageWait =
+            Deadline.afterMillis(
+                Math.min(MAX_OUTAGE_WAIT_MILLIS, deadline.getRemainingMillis() / 2));
+      }
+      if (outageWait.isExpired() || deadline.isExpired()) {
+        response.completeExceptionally(
+            new PeerQueryException(
+                ErrorCode.UNAVAILABLE,
+                "none of the "
+                    + ranking.getCoordinators().size()
+                    + " coordinators responds; retry later, or give another member the coordinator role"));
+        return;
+      }
+      failedNames.removeIf(name -> !isAlive(name));
+      CompletableFuture.delayedExecutor(
+              OUTAGE_POLL_MILLIS, TimeUnit.MILLISECONDS, transport::queueTask)
+          .execute(this::sendAttempt);
+    }
+
+    private @Nullable String chooseStandIn() {
+      if (!mayRunLocally()) {
+        return standInRetry.isExpired() ? StandIns.chooseStandIn(addressBook, this::isAlive) : null;
+      }
       String standIn =
           ranking.getCoordinators().isEmpty() || standInCount++ >= MAX_REMOTE_STAND_IN_COUNT
               ? null
@@ -265,7 +306,10 @@ final class QueryForwarder implements AutoCloseable {
     }
 
     private boolean canReplaceStandIn(String standIn, ErrorCode code) {
-      return !standIn.equals(transport.getLocalName())
+      if (UNREACHABLE_CODES.contains(code) || code == ErrorCode.VERSION_UNCONFIRMED) {
+        standInRetry = Deadline.afterMillis(STAND_IN_RETRY_MILLIS);
+      }
+      return (!standIn.equals(transport.getLocalName()) || !mayRunLocally())
           && !deadline.isExpired()
           && (UNREACHABLE_CODES.contains(code) || code == ErrorCode.VERSION_UNCONFIRMED);
     }

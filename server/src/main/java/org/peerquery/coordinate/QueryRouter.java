@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.AskerBackoff;
+import org.peerquery.coordinate.admission.ClientQuota;
+import org.peerquery.coordinate.admission.ClientThrottle;
 import org.peerquery.coordinate.admission.RequestMemory;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
@@ -26,7 +26,11 @@ import org.peerquery.transport.Transport;
 
 /** Passes the queries that are asked at this peer to a {@link QueryForwarder}. */
 public final class QueryRouter implements QueryService, AutoCloseable {
-  private static final long MIN_LATE_READ_MILLIS = 100;
+  /** One client may have three quarters of this in progress, which is 512. */
+  private static final int MAX_ACTIVE_COUNT = 683;
+
+  /** A query that started with less time can miss its deadline on an idle network too. */
+  private static final long MIN_SUFFICIENT_MILLIS = 1_000;
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -36,7 +40,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final DistanceProber prober;
   private final QueryCounters counters = new QueryCounters();
   private final QueryLog log = new QueryLog();
-  private final AskerBackoff backoff = new AskerBackoff(System::nanoTime);
+  private final ClientThrottle throttle = new ClientThrottle(System::nanoTime);
+  private final ClientQuota activeQueries = new ClientQuota(MAX_ACTIVE_COUNT, 0);
 
   private QueryRouter(
       Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
@@ -51,7 +56,12 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             ranking,
             () ->
                 new Coordinator(
-                    transport.getLocalName(), graphs, dispatcher, counters, this::findFullName));
+                    transport.getLocalName(),
+                    graphs,
+                    dispatcher,
+                    counters,
+                    this::findFullName,
+                    transport::queueTask));
     this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);
   }
 
@@ -97,15 +107,13 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
-  public boolean shedRequest(long clientId, long arrivalNanos) {
-    if (!backoff.isShedding(clientId)) {
+  public boolean shedRequest(long clientId) {
+    if (!throttle.isShedding(clientId)) {
       return false;
     }
     counters.addCount(Counter.QUERIES_ASKED, 1);
     counters.addCount(Counter.QUERIES_REFUSED, 1);
-    if (computeAgeMillis(arrivalNanos) > MIN_LATE_READ_MILLIS) {
-      host.recordLateRead();
-    }
+
     return true;
   }
 
@@ -113,21 +121,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
-    backoff.recordStart(request.clientId());
-    AtomicBoolean isLimited = new AtomicBoolean();
-    var _ =
-        response.whenComplete(
-            (_, failure) -> recordEnd(request.clientId(), failure, isLimited.get()));
+    var _ = response.whenComplete((_, failure) -> countFailure(failure));
     try {
+      reserveQuery(request.clientId(), response);
       RequestMemory.reserveRequest(MemoryPool.SHARED, request.body().length, response);
       QueryCall call =
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
       long ageMillis = computeAgeMillis(request.arrivalNanos());
-      if (ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10)) {
-        backoff.recordLateRead();
-      }
+
       Deadline deadline =
           QueryBudget.createAskerDeadline(
               timeoutMillis, TimeUnit.NANOSECONDS.toMillis(transferNanos), ageMillis);
@@ -143,7 +146,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               });
       ranking.recordQuery();
       if (!forwarder.forwardQuery(call, deadline, createOutcome(call, deadline, response))) {
-        isLimited.set(true);
+
         throw new PeerQueryException(
             ErrorCode.OVERLOADED,
             "this token's concurrent queries with this SQL overload a member; retry later, or add a condition or LIMIT");
@@ -166,6 +169,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     var _ =
         outcome.whenComplete(
             (written, failure) -> {
+              recordOutcome(call.request().clientId(), failure, initialMillis);
               if (failure == null) {
                 response.complete(written);
               } else if (isLayoutUnsaved(call, failure)) {
@@ -177,7 +181,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               } else {
                 response.completeExceptionally(
                     FailureDiagnosis.diagnoseFailure(
-                        failure, call.body().timeoutMillis(), initialMillis, backoff));
+                        failure, call.body().timeoutMillis(), initialMillis));
               }
             });
     return outcome;
@@ -221,12 +225,33 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     prober.refreshDistances();
   }
 
-  /** A refusal for the limit of one SQL text does not hold other queries back. */
-  private void recordEnd(long clientId, @Nullable Throwable failure, boolean isLimited) {
-    boolean wasRefused = failure != null && getErrorCode(failure) == ErrorCode.OVERLOADED;
-    backoff.recordEnd(clientId, wasRefused && !isLimited);
+  private void reserveQuery(long clientId, CompletableFuture<?> response) {
+    if (!activeQueries.tryReserve(clientId, 1)) {
+      throw new PeerQueryException(
+          ErrorCode.OVERLOADED,
+          "this token has its share of the peer's queries in progress; retry later");
+    }
+    var _ = response.whenComplete((_, _) -> activeQueries.releaseAmount(clientId, 1));
+  }
+
+  /** A slow member gives partial answers, so a missed deadline counts as a refusal. */
+  private void recordOutcome(long clientId, @Nullable Throwable failure, long initialMillis) {
+    if (failure == null) {
+      throttle.recordAnswer(clientId);
+    } else if (getErrorCode(failure) == ErrorCode.OVERLOADED
+        || (getErrorCode(failure) == ErrorCode.DEADLINE_EXCEEDED
+            && initialMillis >= MIN_SUFFICIENT_MILLIS)) {
+      throttle.recordRefusal(clientId);
+    }
+  }
+
+  private void countFailure(@Nullable Throwable failure) {
     if (failure != null) {
-      counters.addCount(wasRefused ? Counter.QUERIES_REFUSED : Counter.QUERIES_FAILED, 1);
+      counters.addCount(
+          getErrorCode(failure) == ErrorCode.OVERLOADED
+              ? Counter.QUERIES_REFUSED
+              : Counter.QUERIES_FAILED,
+          1);
     }
   }
 }

@@ -14,10 +14,10 @@ public interface QueryService {
   CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos);
 
   /**
-   * Returns true, and counts a refusal, if the caller must refuse the request that arrived at
-   * {@code arrivalNanos} with {@code OVERLOADED} instead of submitting it.
+   * Returns true, and counts a refusal, if the caller must refuse the client's request with {@code
+   * OVERLOADED} instead of submitting it.
    */
-  default boolean shedRequest(long clientId, long arrivalNanos) {
+  default boolean shedRequest(long clientId) {
     return false;
   }
 }

@@ -26,17 +26,16 @@ final class StandIns {
 
   private StandIns() {}
 
-  /**
-   * A large network has no stand-in: an overload can make all its coordinators look silent, and
-   * members that then compile the graph would make it permanent.
-   */
-  static boolean areAllowed(AddressBook addressBook) {
+  /** In a larger network only a voter stands in, once it confirms a {@link CoordinatorOutage}. */
+  static boolean isSmallNetwork(AddressBook addressBook) {
     return addressBook.listMembers().size() <= MAX_NETWORK_SIZE;
   }
 
   static @Nullable String chooseStandIn(AddressBook addressBook, Predicate<String> isEligible) {
+    boolean isSmall = isSmallNetwork(addressBook);
     return Releases.listCurrentMembers(addressBook.listMembers()).stream()
         .filter(member -> !member.hasRole(Role.COORDINATOR))
+        .filter(member -> isSmall || member.hasRole(Role.VOTER))
         .sorted(PREFERENCE.reversed())
         .map(Member::name)
         .filter(isEligible)

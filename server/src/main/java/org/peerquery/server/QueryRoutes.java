@@ -24,7 +24,7 @@ final class QueryRoutes {
   private static final ApiResponse REFUSAL =
       ApiResponse.ofError(
           ErrorCode.OVERLOADED,
-          "the network is overloaded, and this peer has reached its share of queries; retry later");
+          "the network is overloaded, and has refused most of this token's recent queries; retry later");
 
   private static final long MAX_REFERENCE_BYTES = 8 << 20;
 
@@ -72,7 +72,7 @@ final class QueryRoutes {
       byte[] body,
       Consumer<CoverageReference> referenceListener) {
     long clientId = call.client().id();
-    if (service.shedRequest(clientId, call.arrivalNanos())) {
+    if (service.shedRequest(clientId)) {
       return CompletableFuture.completedFuture(REFUSAL);
     }
     CompletableFuture<QueryResponse> future =

@@ -161,15 +161,15 @@ final class QueryRouterTest {
   }
 
   @Test
-  void manyConcurrentMissesOfTheDeadlineAreAnOverload() {
+  void clientWhoseQueriesAllMissTheDeadlineIsThrottled() {
     asker.graphs.confirmation = new CompletableFuture<>();
-    List<CompletableFuture<ErrorCode>> codes =
-        Stream.generate(() -> submitBody(BODY.replace("60000", "3000")))
-            .limit(200)
-            .map(response -> response.handle((_, failure) -> QueryRouter.getErrorCode(failure)))
-            .toList();
-    assertThat(codes.stream().map(CompletableFuture::join).filter(ErrorCode.OVERLOADED::equals))
-        .hasSizeGreaterThan(codes.size() / 2);
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY.replace("60000", "1500"))).limit(200).toList();
+    waitUntil("the client is throttled", () -> asker.router.shedRequest(0));
+    assertThat(asker.router.shedRequest(1)).isFalse();
+    waitUntil(
+        "all queries have ended", () -> responses.stream().allMatch(CompletableFuture::isDone));
+    waitUntil("the throttle has ended", () -> !asker.router.shedRequest(0));
   }
 
   @Test
@@ -328,20 +328,41 @@ final class QueryRouterTest {
   @Test
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
     startCoordinators().forEach(Node::stopNode);
-    for (int index = 0; index < 64; index++) {
-      addressBook.putMember(
-          new Member(
-              "member" + index,
-              asker.member.address().host(),
-              asker.member.address().port(),
-              Set.of(),
-              ""));
-    }
+    addLargeNetwork();
     assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
     Node replacement = startNode("kassel");
     replacement.publishAsCoordinator();
     replacement.waitUntilWarm();
     assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  void askerInALargeNetworkOutwaitsAPauseOfAllCoordinators() throws Exception {
+    List<Node> coordinators = startCoordinators();
+    addLargeNetwork();
+    coordinators.forEach(node -> node.peer.pauseEventLoop());
+    CompletableFuture<QueryResponse> response = submitBody(BODY);
+    waitUntil(
+        "both coordinators are suspected",
+        () ->
+            coordinators.stream()
+                .allMatch(node -> asker.peer.getTransport().isSuspected(node.member.name())));
+    coordinators.forEach(node -> node.peer.resumeEventLoop());
+    assertThat(Json.MAPPER.readTree(response.get().body()).path("rows")).hasSize(2);
+  }
+
+  @Test
+  void voterOfALargeNetworkStandsInOnlyAfterALastingOutage() throws Exception {
+    Node voter = startNode("ulm");
+    addressBook.putMember(voter.member.replaceRoles(Set.of(Role.VOTER), Set.of()));
+    startCoordinators().forEach(Node::stopNode);
+    addLargeNetwork();
+    assertFailure(submitBody(BODY.replace("60000", "1000")), ErrorCode.UNAVAILABLE);
+    waitUntil(
+        "the voter stands in",
+        () -> submitBody(BODY).handle((_, failure) -> failure == null).join());
+    assertThat(voter.deadlines).hasSize(1);
     assertThat(asker.deadlines).isEmpty();
   }
 
@@ -435,7 +456,7 @@ final class QueryRouterTest {
     }
     List<CompletableFuture<QueryResponse>> responses =
         Stream.generate(() -> submitBody(BODY)).limit(4).toList();
-    assertThat(asker.router.shedRequest(0, System.nanoTime())).isFalse();
+    assertThat(asker.router.shedRequest(0)).isFalse();
     asker.graphs.confirmation.complete(2L);
     assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }
@@ -494,6 +515,18 @@ final class QueryRouterTest {
   }
 
   /** Returns two warm coordinators, the asker's preferred one first. */
+  private void addLargeNetwork() {
+    for (int index = 0; index < 64; index++) {
+      addressBook.putMember(
+          new Member(
+              "member" + index,
+              asker.member.address().host(),
+              asker.member.address().port(),
+              Set.of(),
+              ""));
+    }
+  }
+
   private List<Node> startCoordinators() {
     for (String name : List.of("aachen", "jena")) {
       Node node = startNode(name);

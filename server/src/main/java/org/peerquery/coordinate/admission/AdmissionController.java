@@ -19,16 +19,11 @@ import org.peerquery.rewrite.search.CpuShare;
  * Decides which queries, searches and large merges a coordinator runs, queues or refuses.
  * Thread-safe.
  *
- * <p>The query limit follows from Little's law: as many run as finish within a target latency,
- * which is shorter while this process's threads wait for a core. No outcome of a query enters it. A
- * query does not count while it waits for a search or only for stragglers, so neither a new shape
- * nor a weak member takes the permits of other queries. See journal/admission.md.
+ * <p>A query does not count toward the {@link QueryLimit} while it waits for a search or only for
+ * stragglers, so neither a new shape nor a weak member takes the permits of other queries. See
+ * journal/admission.md.
  */
 public final class AdmissionController {
-  static final int MIN_LIMIT = 64;
-  static final int MAX_LIMIT = 256;
-  static final int MIN_SATURATED_LIMIT = 32;
-  static final int LATE_READ_LIMIT = 8;
 
   private static final int MIN_SEARCH_LIMIT = 2;
 
@@ -36,14 +31,11 @@ public final class AdmissionController {
   private static final long MIN_MEASURED_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int MAX_IDLE_QUERY_COUNT = 8;
-  private static final double TARGET_LATENCY_SECONDS = 1;
-  private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
-  private static final long THROUGHPUT_WINDOW_SECONDS = 2;
-  private static final long LATE_READ_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-  private static final double START_DELAY_WEIGHT = 1.0 / 32;
+  private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final FairQueue queries = new FairQueue(this::getQueryLimit, 0.75);
+  private final QueryLimit queryLimit = new QueryLimit(System::nanoTime);
+  private final FairQueue queries = new FairQueue(queryLimit::getLimit, 0.75);
+  private final Executor eventLoop;
   private final FairQueue searches;
   private final FairQueue largeQueries;
   private final int maxSearchLimit;
@@ -51,16 +43,15 @@ public final class AdmissionController {
   private final Semaphore backgroundPermit = new Semaphore(1);
   private volatile int searchLimit;
 
-  /** Moving averages, which are written under this object's lock. */
-  private volatile double queriesPerSecond;
-
-  private volatile double startDelayNanos;
+  /** Written under this object's lock. */
   private volatile double meanWaitNanos;
-  private long lastFinishNanos = System.nanoTime();
-  private volatile long lateReadEndNanos = System.nanoTime();
+
+  private long lastLagProbeNanos = System.nanoTime();
+  private boolean isProbingLag;
 
   /** Searches and large queries each take a core for up to seconds, so each get half the cores. */
-  public AdmissionController(int coreCount, Executor backgroundExecutor) {
+  public AdmissionController(int coreCount, Executor backgroundExecutor, Executor eventLoop) {
+    this.eventLoop = eventLoop;
     this.backgroundExecutor = backgroundExecutor;
     int limit = Math.max(MIN_SEARCH_LIMIT, coreCount / 2);
     maxSearchLimit = limit;
@@ -72,6 +63,7 @@ public final class AdmissionController {
   /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
   public CompletableFuture<Permit> admitQuery(String asker, long clientId, Deadline deadline) {
     long arrivalNanos = System.nanoTime();
+    probeLag();
     return queries
         .acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline))
         .thenApply(_ -> new Permit(asker, clientId, deadline, arrivalNanos));
@@ -85,25 +77,6 @@ public final class AdmissionController {
   /** Returns whether no search and few queries run. */
   public boolean isNearlyIdle() {
     return searches.getRunningCount() == 0 && queries.getRunningCount() < MAX_IDLE_QUERY_COUNT;
-  }
-
-  /**
-   * Records that this peer read an HTTP request late. If its cores are saturated, it runs few
-   * queries for a while, so that its own clients at least get their refusals.
-   */
-  public void recordLateRead() {
-    if (isSaturated()) {
-      lateReadEndNanos = System.nanoTime() + LATE_READ_PERIOD_NANOS;
-    }
-  }
-
-  int getQueryLimit() {
-    if (System.nanoTime() - lateReadEndNanos < 0) {
-      return LATE_READ_LIMIT;
-    }
-    return isSaturated()
-        ? computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT)
-        : computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT);
   }
 
   int getSearchLimit() {
@@ -123,29 +96,29 @@ public final class AdmissionController {
     }
   }
 
-  synchronized void recordStartDelay(long delayNanos) {
-    startDelayNanos = startDelayNanos + START_DELAY_WEIGHT * (delayNanos - startDelayNanos);
+  private void probeLag() {
+    long startNanos = System.nanoTime();
+    synchronized (this) {
+      if (isProbingLag || startNanos - lastLagProbeNanos < LAG_PROBE_INTERVAL_NANOS) {
+        return;
+      }
+      isProbingLag = true;
+      lastLagProbeNanos = startNanos;
+    }
+    eventLoop.execute(
+        () -> {
+          queryLimit.recordLag(System.nanoTime() - startNanos, queries.getRunningCount());
+          synchronized (this) {
+            isProbingLag = false;
+          }
+          queries.grantPermits();
+        });
   }
 
-  private synchronized void recordFinish(long waitNanos) {
-    long nowNanos = System.nanoTime();
-    double decay =
-        Math.exp(
-            (double) (lastFinishNanos - nowNanos)
-                / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
-    lastFinishNanos = nowNanos;
-    queriesPerSecond = decay * queriesPerSecond + 1.0 / THROUGHPUT_WINDOW_SECONDS;
+  /** Averages over the answers of about 2 s. */
+  private synchronized void recordWait(long waitNanos) {
     meanWaitNanos =
-        meanWaitNanos
-            + (waitNanos - meanWaitNanos) / (queriesPerSecond * THROUGHPUT_WINDOW_SECONDS);
-  }
-
-  private int computeLimit(double targetLatencySeconds, int minLimit) {
-    return Math.clamp((long) (queriesPerSecond * targetLatencySeconds), minLimit, MAX_LIMIT);
-  }
-
-  private boolean isSaturated() {
-    return startDelayNanos >= SATURATED_START_DELAY_NANOS;
+        meanWaitNanos + (waitNanos - meanWaitNanos) / (1 + 2 * queryLimit.getAnswerRate());
   }
 
   /** The right of one query to run. Confined to the query's thread. */
@@ -156,6 +129,7 @@ public final class AdmissionController {
     private final long grantNanos = System.nanoTime();
     private long waitNanos;
     private boolean isSuspended;
+    private boolean isStraggling;
     private boolean hasSearched;
     private boolean isLarge;
     private boolean holdsLargePermit;
@@ -171,12 +145,24 @@ public final class AdmissionController {
     public void recordStart() {
       long delayNanos = System.nanoTime() - grantNanos;
       waitNanos += delayNanos;
-      recordStartDelay(delayNanos);
+      queryLimit.recordStartDelay(delayNanos);
+    }
+
+    public void recordAnswer() {
+      queryLimit.recordAnswer();
     }
 
     /** A query resumes without waiting, because its work so far would be lost by a refusal. */
     @Override
     public void setSuspended(boolean suspends) {
+      if (suspends != isStraggling) {
+        isStraggling = suspends;
+        queryLimit.addStragglingCount(suspends ? 1 : -1);
+      }
+      setPermitReleased(suspends);
+    }
+
+    private void setPermitReleased(boolean suspends) {
       if (suspends != isSuspended) {
         isSuspended = suspends;
         if (suspends) {
@@ -193,7 +179,7 @@ public final class AdmissionController {
 
     @Override
     public void recordCacheMiss() {
-      setSuspended(true);
+      setPermitReleased(true);
     }
 
     /** Only the first search of a query waits. */
@@ -262,8 +248,12 @@ public final class AdmissionController {
 
     @Override
     public void close() {
-      recordFinish(waitNanos);
-      setSuspended(true);
+      recordWait(waitNanos);
+      probeLag();
+      if (isStraggling) {
+        setSuspended(false);
+      }
+      setPermitReleased(true);
       suspendLargePermit();
     }
 

@@ -91,10 +91,7 @@ final class FairQueue {
       boolean isOverloaded =
           waiter.arrivalNanos() - queueStartNanos > BURST_NANOS
               || waiter.arrivalNanos() - overloadEndNanos < 0;
-      int maxLength =
-          isOverloaded
-              ? Math.max(MIN_OVERLOAD_QUEUE_LENGTH, limit.getAsInt() / 4)
-              : BURST_QUEUE_LENGTH;
+      int maxLength = isOverloaded ? computeOverloadLength(limit.getAsInt()) : BURST_QUEUE_LENGTH;
       if (isOverloaded && queuedCount > maxLength) {
         overloadEndNanos = waiter.arrivalNanos() + BURST_NANOS;
       }
@@ -114,6 +111,13 @@ final class FairQueue {
     synchronized (this) {
       runningCount--;
       runningCounts.computeIfPresent(asker, (_, count) -> count == 1 ? null : count - 1);
+    }
+    grantPermits();
+  }
+
+  /** Starts the waiters that the current limit allows. */
+  void grantPermits() {
+    synchronized (this) {
       // A waiter can release its permit within the grant, which must not recurse through the queue.
       if (isGranting || queuedCount == 0) {
         return;
@@ -123,6 +127,10 @@ final class FairQueue {
     for (Runnable grant = takeGrant(); grant != null; grant = takeGrant()) {
       grant.run();
     }
+  }
+
+  private static int computeOverloadLength(int limit) {
+    return Math.max(Math.min(MIN_OVERLOAD_QUEUE_LENGTH, 2 * limit), limit / 4);
   }
 
   /** Inserts a waiter in the round after the client's last one, or else after the current one. */

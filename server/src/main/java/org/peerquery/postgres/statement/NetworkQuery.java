@@ -242,7 +242,7 @@ final class NetworkQuery implements Statement {
     checkRequestSize(json.length);
 
     Backend backend = session.backend;
-    if (backend.queries.shedRequest(session.clientId, System.nanoTime())) {
+    if (backend.queries.shedRequest(session.clientId)) {
       throw SqlState.INSUFFICIENT_RESOURCES.createError("the network is overloaded; retry later");
     }
     QueryRequest request =

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -21,15 +20,16 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 
 final class AdmissionControllerTest {
-  private static final int LIMIT = AdmissionController.MIN_LIMIT;
+  private static final int LIMIT = QueryLimit.MIN_LIMIT;
   private static final int ASKER_LIMIT = 3 * LIMIT / 4;
 
   private final List<Runnable> backgroundTasks = new ArrayList<>();
-  private final AdmissionController admission = new AdmissionController(1, backgroundTasks::add);
+  private final AdmissionController admission =
+      new AdmissionController(1, backgroundTasks::add, Runnable::run);
 
   @Test
   void limitsSearchesToTheCoresThatTheyGet() {
-    AdmissionController shared = new AdmissionController(32, backgroundTasks::add);
+    AdmissionController shared = new AdmissionController(32, backgroundTasks::add, Runnable::run);
     shared.recordSearchShare(0.3);
     assertThat(shared.getSearchLimit()).isEqualTo(8);
     List.of(0.1, 0.5, 0.2, 0.7).forEach(shared::recordSearchShare);
@@ -108,25 +108,6 @@ final class AdmissionControllerTest {
   }
 
   @Test
-  void limitGrowsWithTheThroughput() {
-    IntStream.range(0, 20_000).forEach(_ -> admitAtOnce("bonn").close());
-    assertThat(admission.getQueryLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
-  }
-
-  @Test
-  void limitFallsOnlyWhileThreadsWaitForACore() {
-    admission.recordLateRead();
-    assertThat(admission.getQueryLimit()).isEqualTo(LIMIT);
-    IntStream.range(0, 100).forEach(_ -> admission.recordStartDelay(20_000_000));
-    assertThat(admission.getQueryLimit()).isEqualTo(AdmissionController.MIN_SATURATED_LIMIT);
-    IntStream.range(0, 100).forEach(_ -> admission.recordStartDelay(0));
-    assertThat(admission.getQueryLimit()).isEqualTo(LIMIT);
-    IntStream.range(0, 100).forEach(_ -> admission.recordStartDelay(20_000_000));
-    admission.recordLateRead();
-    assertThat(admission.getQueryLimit()).isEqualTo(AdmissionController.LATE_READ_LIMIT);
-  }
-
-  @Test
   void largeQueryOfOneAskerLeavesAPermitForAnother() {
     try (Permit first = admitAtOnce("bonn");
         Permit second = admitAtOnce("bonn");
@@ -171,23 +152,6 @@ final class AdmissionControllerTest {
   }
 
   @Test
-  void askerShedsOnlyBrieflyAfterARefusal() {
-    AtomicLong nowNanos = new AtomicLong();
-    AskerBackoff backoff = new AskerBackoff(nowNanos::get);
-    IntStream.range(0, 10).forEach(_ -> backoff.recordStart(0));
-    assertThat(backoff.isShedding(0)).isFalse();
-    backoff.recordEnd(0, /* wasRefused= */ true);
-    assertThat(backoff.isShedding(0)).isTrue();
-    backoff.recordEnd(0, /* wasRefused= */ false);
-    assertThat(backoff.isShedding(0)).isFalse();
-    backoff.recordStart(0);
-    nowNanos.addAndGet(AskerBackoff.BACKOFF_NANOS);
-    assertThat(backoff.isShedding(0)).isFalse();
-    IntStream.range(9, AskerBackoff.MAX_ACTIVE_COUNT).forEach(_ -> backoff.recordStart(0));
-    assertThat(backoff.isShedding(0)).isTrue();
-  }
-
-  @Test
   void clientsOfOneAskerTakeTurnsInAFullQueue() {
     FairQueue queue = new FairQueue(() -> 1, 1);
     var greedy =
@@ -203,19 +167,6 @@ final class AdmissionControllerTest {
     assertThat(greedy.get(3)).isNotDone();
     queue.releasePermit("bonn");
     assertThat(greedy.get(3)).isCompletedWithValue(true);
-  }
-
-  @Test
-  void askerShedsOnlyTheClientsThatHaveTheirShare() {
-    AskerBackoff backoff = new AskerBackoff(() -> 0);
-    IntStream.range(0, 9).forEach(_ -> backoff.recordStart(1));
-    backoff.recordEnd(1, /* wasRefused= */ true);
-    assertThat(backoff.isShedding(1)).isTrue();
-    for (int index = 0; index < 4; index++) {
-      assertThat(backoff.isShedding(2)).isFalse();
-      backoff.recordStart(2);
-    }
-    assertThat(backoff.isShedding(2)).isTrue();
   }
 
   @Test

@@ -1,0 +1,62 @@
+package org.peerquery.coordinate.admission;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets an asking peer refuse by itself the queries of a client that the coordinators nearly always
+ * refuse, which saves both a round trip. Thread-safe.
+ *
+ * <p>Each client has a token bucket. A refusal takes a token, and an answer adds {@link
+ * #TOKENS_PER_ANSWER}, so the bucket empties only while the coordinators still get several times
+ * the queries that they can answer. See journal/admission.md.
+ */
+public final class ClientThrottle {
+  static final int MAX_TOKEN_COUNT = 8;
+  static final int TOKENS_PER_ANSWER = 2;
+  static final int TOKENS_PER_SECOND = 4;
+
+  private record Bucket(double tokenCount, long updateNanos) {}
+
+  private final LongSupplier nanoClock;
+
+  /** A client without an entry has a full bucket. */
+  private final Map<Long, Bucket> bucketsByClient = new HashMap<>();
+
+  public ClientThrottle(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  public synchronized boolean isShedding(long clientId) {
+    return countTokens(clientId) < 1;
+  }
+
+  public synchronized void recordAnswer(long clientId) {
+    addTokens(clientId, TOKENS_PER_ANSWER);
+  }
+
+  public synchronized void recordRefusal(long clientId) {
+    addTokens(clientId, -1);
+  }
+
+  private void addTokens(long clientId, int change) {
+    double tokenCount = Math.max(0, countTokens(clientId) + change);
+    if (tokenCount >= MAX_TOKEN_COUNT) {
+      bucketsByClient.remove(clientId);
+    } else {
+      bucketsByClient.put(clientId, new Bucket(tokenCount, nanoClock.getAsLong()));
+    }
+  }
+
+  private double countTokens(long clientId) {
+    Bucket bucket = bucketsByClient.get(clientId);
+    if (bucket == null) {
+      return MAX_TOKEN_COUNT;
+    }
+    double elapsedSeconds =
+        (double) (nanoClock.getAsLong() - bucket.updateNanos()) / TimeUnit.SECONDS.toNanos(1);
+    return Math.min(MAX_TOKEN_COUNT, bucket.tokenCount() + TOKENS_PER_SECOND * elapsedSeconds);
+  }
+}

@@ -1,0 +1,98 @@
+package org.peerquery.coordinate.admission;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Computes how many queries a coordinator may run. Thread-safe.
+ *
+ * <p>By Little's law, as many run as are answered within a target latency, which is shorter while
+ * this process's threads wait for a core. A second limit keeps the event loop responsive: askers
+ * take a coordinator that is late with its pings for dead. See journal/admission.md.
+ */
+final class QueryLimit {
+  static final int MAX_LIMIT = 256;
+  static final int MIN_LIMIT = 64;
+  static final int MIN_SATURATED_LIMIT = 16;
+  static final int MIN_LAGGING_LIMIT = 4;
+
+  private static final double TARGET_LATENCY_SECONDS = 1;
+  private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
+
+  /** The target for the queries that run or wait for stragglers, while the cores are saturated. */
+  private static final double STRAGGLING_TARGET_LATENCY_SECONDS = 0.75;
+
+  private static final long THROUGHPUT_WINDOW_SECONDS = 2;
+  private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final double START_DELAY_WEIGHT = 1.0 / 32;
+  private static final long IDLE_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final LongSupplier nanoClock;
+  private double answersPerSecond;
+  private long lastAnswerNanos;
+  private double startDelayNanos;
+  private double lagLimit = MAX_LIMIT;
+  private boolean wasLagging;
+  private int stragglingCount;
+
+  QueryLimit(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    lastAnswerNanos = nanoClock.getAsLong();
+  }
+
+  /**
+   * On saturated cores, the peers that seem to be stragglers may only be short of CPU time, so the
+   * queries that wait for them count too.
+   */
+  synchronized int getLimit() {
+    int limit =
+        startDelayNanos < SATURATED_START_DELAY_NANOS
+            ? computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT)
+            : Math.min(
+                computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT),
+                computeLimit(STRAGGLING_TARGET_LATENCY_SECONDS, MIN_LIMIT) - stragglingCount);
+    return Math.clamp(limit, 1, (int) lagLimit);
+  }
+
+  synchronized void addStragglingCount(int change) {
+    stragglingCount += change;
+  }
+
+  /** A query that fails does not count, since failures are quickest under overload. */
+  synchronized void recordAnswer() {
+    answersPerSecond = getAnswerRate() + 1.0 / THROUGHPUT_WINDOW_SECONDS;
+    lastAnswerNanos = nanoClock.getAsLong();
+  }
+
+  /** Records how long a query's thread waited for a core. */
+  synchronized void recordStartDelay(long delayNanos) {
+    startDelayNanos += START_DELAY_WEIGHT * (delayNanos - startDelayNanos);
+  }
+
+  /**
+   * Records how long a task waited for the event loop while {@code runningCount} queries ran. One
+   * long wait may be a pause of the process, so only consecutive ones lower the limit.
+   */
+  synchronized void recordLag(long lagNanos, int runningCount) {
+    boolean isLagging = lagNanos > MAX_LAG_NANOS;
+    if (!isLagging) {
+      lagLimit = Math.min(MAX_LIMIT, lagLimit * (lagNanos < IDLE_LAG_NANOS ? 1.25 : 1.05));
+    } else if (wasLagging) {
+      double usedLimit = Math.min(lagLimit, Math.max(runningCount, MIN_SATURATED_LIMIT));
+      lagLimit = Math.max(MIN_LAGGING_LIMIT, usedLimit / 2);
+    }
+    wasLagging = isLagging;
+  }
+
+  synchronized double getAnswerRate() {
+    return answersPerSecond
+        * Math.exp(
+            (double) (lastAnswerNanos - nanoClock.getAsLong())
+                / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
+  }
+
+  private int computeLimit(double targetLatencySeconds, int minLimit) {
+    return Math.clamp((long) (getAnswerRate() * targetLatencySeconds), minLimit, MAX_LIMIT);
+  }
+}

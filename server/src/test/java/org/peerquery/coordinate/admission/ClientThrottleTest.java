@@ -1,0 +1,32 @@
+package org.peerquery.coordinate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ClientThrottleTest {
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final ClientThrottle throttle = new ClientThrottle(nowNanos::get);
+
+  @Test
+  void shedsNothingWhileAThirdOfTheQueriesAreAnswered() {
+    for (int index = 0; index < 100; index++) {
+      throttle.recordRefusal(1);
+      throttle.recordRefusal(1);
+      assertThat(throttle.isShedding(1)).isFalse();
+      throttle.recordAnswer(1);
+    }
+  }
+
+  @Test
+  void shedsOnlyTheRefusedClientAndOnlyBriefly() {
+    IntStream.range(0, 1_000).forEach(_ -> throttle.recordRefusal(1));
+    assertThat(throttle.isShedding(1)).isTrue();
+    assertThat(throttle.isShedding(2)).isFalse();
+    nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1) / ClientThrottle.TOKENS_PER_SECOND);
+    assertThat(throttle.isShedding(1)).isFalse();
+  }
+}

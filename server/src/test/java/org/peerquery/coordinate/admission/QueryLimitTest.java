@@ -1,0 +1,59 @@
+package org.peerquery.coordinate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class QueryLimitTest {
+  private static final long LONG_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final QueryLimit limit = new QueryLimit(nowNanos::get);
+
+  @Test
+  void followsTheAnswersOfOneSecondOrOfHalfOfItOnSaturatedCores() {
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+    recordAnswers(200);
+    assertThat(limit.getLimit()).isBetween(195, 205);
+    saturateCores();
+    assertThat(limit.getLimit()).isBetween(95, 105);
+    nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
+  }
+
+  @Test
+  void stragglersCountOnlyOnSaturatedCores() {
+    limit.addStragglingCount(QueryLimit.MIN_LIMIT - 3);
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+    saturateCores();
+    assertThat(limit.getLimit()).isEqualTo(3);
+    limit.addStragglingCount(100);
+    assertThat(limit.getLimit()).isEqualTo(1);
+  }
+
+  @Test
+  void fallsWhileTheEventLoopLagsButNotAfterOnePause() {
+    limit.recordLag(LONG_LAG_NANOS, 60);
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+    limit.recordLag(LONG_LAG_NANOS, 60);
+    assertThat(limit.getLimit()).isEqualTo(30);
+    IntStream.range(0, 10).forEach(_ -> limit.recordLag(LONG_LAG_NANOS, 60));
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LAGGING_LIMIT);
+    IntStream.range(0, 13).forEach(_ -> limit.recordLag(0, 4));
+    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+  }
+
+  private void recordAnswers(int answersPerSecond) {
+    for (int index = 0; index < 20 * answersPerSecond; index++) {
+      nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1) / answersPerSecond);
+      limit.recordAnswer();
+    }
+  }
+
+  private void saturateCores() {
+    IntStream.range(0, 100).forEach(_ -> limit.recordStartDelay(20_000_000));
+  }
+}
