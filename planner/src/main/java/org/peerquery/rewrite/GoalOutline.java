@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Domain;
@@ -48,11 +47,14 @@ record GoalOutline(Core core, List<Cell> cells) {
   }
 
   /** One column: its output, with column 0, by the index of each alternative that has one. */
-  record Cell(Branch branch, Map<Integer, Output> outputs) {}
+  record Cell(Branch branch, Map<Integer, Output> outputs) {
+    static final Cell ALWAYS_NULL = new Cell(Branch.REQUIRED, Map.of());
+  }
 
-  /** Returns null if a column of the minimal {@code goal} has no output. */
-  static @Nullable GoalOutline outlineGoal(Goal goal) {
+  /** {@code goal} must be minimal. */
+  static GoalOutline outlineGoal(Goal goal) {
     Cell[] cells = new Cell[goal.columnCount()];
+    Arrays.fill(cells, Cell.ALWAYS_NULL);
     Map<Integer, Integer> positions = new HashMap<>();
     Conjunction required = renameByPositions(goal.required(), 0, positions);
     addCells(Branch.REQUIRED, List.of(required), cells);
@@ -69,9 +71,6 @@ record GoalOutline(Core core, List<Cell> cells) {
       addCells(new Branch(bodies, repeatCounts.merge(bodies, 1, Integer::sum)), parts, cells);
     }
     BitSet strictColumns = GoalFactorizer.findStrictColumns(goal);
-    if (Arrays.stream(cells).anyMatch(Objects::isNull)) {
-      return null;
-    }
     Set<Cell> strictCells = new HashSet<>();
     strictColumns.stream().forEach(column -> strictCells.add(cells[column]));
     return new GoalOutline(new Core(removeOutputs(required), strictCells), List.of(cells));
@@ -143,6 +142,12 @@ record GoalOutline(Core core, List<Cell> cells) {
         part.outputs().stream()
             .map(output -> Variables.renameOutput(output, renaming))
             .toArray(Output[]::new));
+  }
+
+  /** Returns whether two columns show the same values, for which a wide goal has only one. */
+  boolean repeatsCell() {
+    List<Cell> shown = cells.stream().filter(cell -> !cell.equals(Cell.ALWAYS_NULL)).toList();
+    return Set.copyOf(shown).size() < shown.size();
   }
 
   /** Returns the goal with this outline, which need not be minimal. */

@@ -73,7 +73,7 @@ final class KeptSearch {
 
   /** Returns the search of a narrower goal, which serves only for {@link #findStoredGoals}. */
   KeptSearch selectColumns(ColumnSelection narrower) {
-    return new KeptSearch(trace, narrower.wideColumns().size(), narrower.strictColumns(), narrower);
+    return new KeptSearch(trace, narrower.getColumnCount(), narrower.getStrictColumns(), narrower);
   }
 
   SearchTrace getTrace() {

@@ -165,10 +165,7 @@ final class PlanSharing {
                 .noneMatch(subquery -> subquery.peer().equals(parts.core().peer())))) {
       return null;
     }
-    KeptSearch search =
-        wideSearch.selectColumns(
-            new ColumnSelection(
-                wideColumns, strictColumns, wide.cells().size(), wideSearch.getStrictColumns()));
+    KeptSearch search = wideSearch.selectColumns(new ColumnSelection(wideColumns, strictColumns));
     GoalPlanner.Result result = ProjectedPlan.createPlan(search, core, parts.coreColumns());
     if (graph.getPeerCount() <= GoalPlanner.MAX_EAGER_PEER_COUNT) {
       result.plan().subqueries().forEach(PeerSubquery::findGoals);

@@ -3,7 +3,6 @@ package org.peerquery.rewrite;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
 import org.peerquery.rewrite.factor.GoalFactorizer;
@@ -37,7 +36,7 @@ record RootParts(GoalOutline outline, RootGoal core, List<Integer> coreColumns) 
         relaxed == null
             ? null
             : GoalOutline.outlineGoal(replaceCodeAtoms(relaxed, codeRules, workspace));
-    if (outline == null || Set.copyOf(outline.cells()).size() < outline.cells().size()) {
+    if (outline == null || outline.repeatsCell()) {
       return null;
     }
     // Any order will do that does not depend on the query's.

@@ -2,18 +2,16 @@ package org.peerquery.rewrite.feature;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.PackedFactors;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
- * Applies a {@link ColumnSelection} to the goals that the search of the wide goal has kept. That
- * commutes with unfolding, and a row that subsumes another still does afterwards. So the results
- * have all rows that a search of the narrow goal would find. Used by one thread.
+ * Applies a {@link ColumnSelection} to the goals that the search of the wide goal has kept at one
+ * node. That commutes with unfolding, and a row that subsumes another still does afterwards. So the
+ * results have all rows that a search of the narrow goal would find. Used by one thread.
  */
 public final class GoalProjector {
   /** The most goals that the alternatives of one goal's strict columns may yield. */
@@ -22,65 +20,73 @@ public final class GoalProjector {
   /** The result of a feature that has no selected column and removes no row. */
   private static final int NO_FEATURE = -1;
 
-  /** The wide features at one node, and for each the narrow features whose union it becomes. */
-  private record NodeMemo(FeatureTable wideTable, List<int @Nullable []> results) {}
+  private static final int[] NO_FEATURE_CHOICE = {NO_FEATURE};
 
   private final GoalStore goals;
-  private final BitSet strictColumns;
+  private final ColumnSelection selection;
+  private final FeatureTable table;
   private final Workspace workspace;
-  private final ProjectionTable wideProjections;
 
-  /** By wide column, the narrow column or -1. */
-  private final int[] columns;
+  /**
+   * By the ids of a wide feature, the number from 1 in {@code results} of the union that it
+   * becomes.
+   */
+  private final SmallMap resultNumbers = new SmallMap();
 
-  /** The strict columns, as {@link FeatureTable#getKnownColumns} of a wide goal lists them. */
-  private long neededColumns;
+  private final List<int[]> results = new ArrayList<>();
+  private int[] wideIds = {};
 
-  private final Map<FeatureTable, NodeMemo> memos = new IdentityHashMap<>(4);
+  /** The features of each goal that was returned, as a bit set, if they are among the first 64. */
+  private long[] signatures = new long[16];
 
-  public GoalProjector(GoalStore goals, ColumnSelection selection, Workspace workspace) {
+  private int signatureCount;
+
+  // Of the first 64 features, those that have a column, and those that can remove a row.
+  private long cellFeatures;
+  private long restrictingFeatures;
+
+  /** The results are features of {@code table}, which is over the factors of the node. */
+  public GoalProjector(
+      GoalStore goals, ColumnSelection selection, FeatureTable table, Workspace workspace) {
     this.goals = goals;
+    this.selection = selection;
+    this.table = table;
     this.workspace = workspace;
-    strictColumns = selection.strictColumns();
-    wideProjections =
-        new ProjectionTable(selection.wideColumnCount(), selection.wideStrictColumns());
-    columns = new int[selection.wideColumnCount()];
-    Arrays.setAll(columns, selection.wideColumns()::indexOf);
-    for (int column = 0; column < selection.wideColumns().size(); column++) {
-      neededColumns |= strictColumns.get(column) ? 1L << selection.wideColumns().get(column) : 0;
-    }
   }
 
   /**
-   * Returns the narrow goals of the wide goal at {@code position}, as features of {@code table},
-   * which is over the same factors. Returns null if they are too many.
+   * Returns the narrow goals of the wide goal at {@code position}, or null if they are too many.
+   * Omits those that an earlier result obviously contains.
    */
-  public @Nullable List<int[]> projectGoal(int position, FeatureTable table) {
-    NodeMemo memo =
-        memos.computeIfAbsent(
-            table,
-            _ ->
-                new NodeMemo(
-                    new FeatureTable(wideProjections, table.getFactors().getTable(), 32),
-                    new ArrayList<>()));
-    int[] wideGoal = goals.restoreGoal(position, memo.wideTable());
-    if ((neededColumns & ~memo.wideTable().getKnownColumns(wideGoal)) != 0) {
+  public @Nullable List<int[]> projectGoal(int position) {
+    if (wideIds.length < 2 * goals.countWords(position)) {
+      wideIds = new int[4 * goals.countWords(position)];
+    }
+    int featureCount = goals.readFeatureIds(position, wideIds);
+    long missingColumns = selection.getNeededColumns();
+    for (int index = 0; index < featureCount; index++) {
+      missingColumns &= ~goals.getProjection(wideIds[2 * index + 1]).getColumns();
+    }
+    if (missingColumns != 0) {
       return List.of();
     }
-    int[][] choices = new int[wideGoal.length][];
+    int[][] choices = new int[featureCount][];
     int resultCount = 1;
-    for (int index = 0; index < choices.length; index++) {
-      choices[index] = getResults(wideGoal[index], memo, table);
+    for (int index = 0; index < featureCount; index++) {
+      choices[index] = getResults(wideIds[2 * index], wideIds[2 * index + 1]);
       resultCount *= choices[index].length;
       if (resultCount > MAX_RESULT_COUNT) {
         return null;
       }
     }
-    List<int[]> results = new ArrayList<>(resultCount);
+    List<int[]> narrowGoals = new ArrayList<>(0);
     for (int combination = 0; combination < resultCount; combination++) {
-      results.add(combineChoices(choices, combination));
+      int[] goal = combineChoices(choices, combination);
+      if (addSignature(goal)) {
+        narrowGoals.add(goal);
+      }
     }
-    return results;
+    return narrowGoals;
   }
 
   /** The digits of {@code combination} select one feature of each of {@code choices}. */
@@ -89,8 +95,8 @@ public final class GoalProjector {
     int length = 0;
     int rest = combination;
     for (int[] features : choices) {
-      int feature = features[rest % features.length];
-      rest /= features.length;
+      int feature = features[rest == 0 ? 0 : rest % features.length];
+      rest = rest == 0 ? 0 : rest / features.length;
       boolean isNew = feature != NO_FEATURE;
       for (int index = 0; index < length; index++) {
         isNew &= goal[index] != feature;
@@ -102,42 +108,74 @@ public final class GoalProjector {
     return Arrays.copyOf(goal, length);
   }
 
-  private int[] getResults(int wideFeature, NodeMemo memo, FeatureTable table) {
-    while (memo.results().size() <= wideFeature) {
-      memo.results().add(null);
+  /**
+   * Returns false if an earlier goal has each feature of {@code goal} that has a column, and no
+   * further one that removes rows. Most goals differ only in the columns that are not selected.
+   */
+  private boolean addSignature(int[] goal) {
+    long signature = 0;
+    for (int feature : goal) {
+      if (feature >= Long.SIZE) {
+        return true;
+      }
+      signature |= 1L << feature;
     }
-    int[] known = memo.results().get(wideFeature);
-    if (known == null) {
-      known = projectFeature(wideFeature, memo.wideTable(), table);
-      memo.results().set(wideFeature, known);
-    }
-    return known;
-  }
-
-  private int[] projectFeature(int wideFeature, FeatureTable wideTable, FeatureTable table) {
-    List<Projection.Cell> cells = new ArrayList<>();
-    long readSlots = 0;
-    BitSet strictSlots = new BitSet();
-    for (Projection.Cell cell : wideTable.getProjection(wideFeature).getCells()) {
-      int column = columns[cell.column()];
-      if (column >= 0) {
-        cells.add(new Projection.Cell(column, cell.conversion(), cell.slots()));
-        for (int slot : cell.slots()) {
-          readSlots |= 1L << slot;
-          strictSlots.set(slot, strictSlots.get(slot) || strictColumns.get(column));
-        }
+    for (int index = 0; index < signatureCount; index++) {
+      long earlier = signatures[index];
+      if (((signature & ~earlier & cellFeatures) | (earlier & ~signature & restrictingFeatures))
+          == 0) {
+        return false;
       }
     }
-    Factor factor = wideTable.getFactor(wideFeature);
-    if (cells.isEmpty() && factor.getGuarantees() == 0) {
-      return new int[] {NO_FEATURE};
+    if (signatureCount == signatures.length) {
+      signatures = Arrays.copyOf(signatures, 2 * signatureCount);
     }
-    Projection projection =
-        table.getProjections().internCells(cells, table.getFactors().getTable());
-    List<Factor> factors =
-        factor.retainSlots(readSlots, workspace).requireSlots(strictSlots, workspace);
-    int[] features = new int[factors.size()];
-    Arrays.setAll(features, index -> table.internFeature(factors.get(index), projection));
+    signatures[signatureCount++] = signature;
+    return true;
+  }
+
+  private int[] getResults(int factorId, int projectionId) {
+    int number = resultNumbers.get(factorId, projectionId);
+    if (number == SmallMap.ABSENT) {
+      results.add(projectFeature(factorId, goals.getProjection(projectionId)));
+      number = resultNumbers.put(factorId, projectionId, results.size());
+    }
+    return results.get(number - 1);
+  }
+
+  private int[] projectFeature(int factorId, Projection wide) {
+    PackedFactors factors = table.getFactors();
+    ColumnSelection.Remainder remainder = selection.getRemainder(wide, factors.getTable());
+    int cellCount = remainder.projection().getCells().length;
+    if (cellCount == 0
+        && factors
+                .getAttributes()[
+                factorId * PackedFactors.ATTRIBUTE_COUNT + PackedFactors.GUARANTEES]
+            == 0) {
+      return NO_FEATURE_CHOICE;
+    }
+    int projectionId = table.getProjections().importProjection(remainder.projection()).getId();
+    // This case reads no factor, each of which is a cache miss.
+    if (cellCount == wide.getCells().length && remainder.strictSlots().isEmpty()) {
+      return new int[] {internFeature(factorId, projectionId)};
+    }
+    List<Factor> restricted =
+        factors
+            .getFactor(factorId)
+            .retainSlots(remainder.readSlots(), workspace)
+            .requireSlots(remainder.strictSlots(), workspace);
+    int[] features = new int[restricted.size()];
+    Arrays.setAll(
+        features, index -> internFeature(factors.addFactor(restricted.get(index)), projectionId));
     return features;
+  }
+
+  private int internFeature(int factorId, int projectionId) {
+    int feature = table.internFeature(factorId, projectionId);
+    if (feature < Long.SIZE) {
+      cellFeatures |= table.getColumns(feature) == 0 ? 0 : 1L << feature;
+      restrictingFeatures |= table.getGuarantees(feature) == 0 ? 0 : 1L << feature;
+    }
+    return feature;
   }
 }

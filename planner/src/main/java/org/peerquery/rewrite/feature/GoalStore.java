@@ -114,10 +114,30 @@ public final class GoalStore {
     }
   }
 
+  /** Writes the factor id and the projection id of each feature of a goal. Returns their count. */
+  int readFeatureIds(int position, int[] ids) {
+    int idCount = 0;
+    for (int index = position + 1;
+        index <= position + words[position];
+        index = skipFeature(index)) {
+      ids[idCount++] = getFactorId(index);
+      ids[idCount++] = getProjectionId(index);
+    }
+    return idCount / 2;
+  }
+
+  Projection getProjection(int id) {
+    return projections[id];
+  }
+
   private int restoreFeature(int index, FeatureTable table) {
     return table.internFeature(
-        words[index] < 0 ? ~words[index] : words[index] >> PROJECTION_BITS,
+        getFactorId(index),
         table.getProjections().importProjection(projections[getProjectionId(index)]).getId());
+  }
+
+  private int getFactorId(int index) {
+    return words[index] < 0 ? ~words[index] : words[index] >> PROJECTION_BITS;
   }
 
   private int getProjectionId(int index) {
