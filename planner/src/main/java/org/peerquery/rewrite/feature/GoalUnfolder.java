@@ -22,6 +22,7 @@ public final class GoalUnfolder {
   private static final int REDUNDANT = KNOWN << 2;
 
   private final FeatureUnfolder features;
+  private final boolean keepsNullRows;
 
   /** By feature of the goal. */
   private long[] entries = {};
@@ -43,6 +44,12 @@ public final class GoalUnfolder {
   private boolean isExact;
 
   public GoalUnfolder(Workspace workspace, ProjectionTable projections) {
+    this(workspace, projections, /* keepsNullRows= */ false);
+  }
+
+  /** With {@code keepsNullRows}, the results include the goals that have lost all columns. */
+  GoalUnfolder(Workspace workspace, ProjectionTable projections, boolean keepsNullRows) {
+    this.keepsNullRows = keepsNullRows;
     features = new FeatureUnfolder(workspace, projections);
   }
 
@@ -275,7 +282,7 @@ public final class GoalUnfolder {
       }
     }
     int[] goal = Arrays.copyOf(result, resultLength);
-    if (source.getKnownColumns(goal) != 0) {
+    if (source.getKnownColumns(goal) != 0 || keepsNullRows) {
       results.add(goal);
     }
   }

@@ -168,7 +168,7 @@ public final class AnchorRule {
   }
 
   /** Returns the index of the body's table that becomes the new anchor, or -1. */
-  private int getAnchorIndex() {
+  int getAnchorIndex() {
     return ruleBranches == null ? -1 : ruleBranches.getAnchorIndex();
   }
 
