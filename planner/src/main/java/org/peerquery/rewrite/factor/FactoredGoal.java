@@ -33,11 +33,6 @@ public final class FactoredGoal {
     return columns;
   }
 
-  /** Returns the conversion that copies its argument. */
-  public Conversion getIdentity() {
-    return factors[0].getTable().getConversions().getIdentity();
-  }
-
   @Override
   public String toString() {
     return columns + " in " + Arrays.toString(factors);

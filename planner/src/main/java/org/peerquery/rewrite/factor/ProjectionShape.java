@@ -41,13 +41,33 @@ public final class ProjectionShape {
    * {@code shape} reads.
    *
    * @param cellIndexes for each cell of {@code shape}, the one that it was made from; ascending
+   * @param plainFactorIndex the only one of {@code factorIndexes} if it is unchanged, or else -1
+   * @param cellBits {@code cellIndexes} modulo 64
    */
   @SuppressWarnings("ArrayRecordComponent") // Compared by its elements.
   public record Part(
-      int[] factorIndexes, long[] usedSlots, ProjectionShape shape, int[] cellIndexes) {
-    /** Returns whether its factor is one of the unfolding, unchanged. */
-    public boolean hasPlainFactor() {
-      return factorIndexes.length == 1 && usedSlots[0] == ALL_SLOTS;
+      int[] factorIndexes,
+      long[] usedSlots,
+      ProjectionShape shape,
+      int[] cellIndexes,
+      int plainFactorIndex,
+      long cellBits) {
+    Part(int[] factorIndexes, long[] usedSlots, ProjectionShape shape, int[] cellIndexes) {
+      this(
+          factorIndexes,
+          usedSlots,
+          shape,
+          cellIndexes,
+          factorIndexes.length == 1 && usedSlots[0] == ALL_SLOTS ? factorIndexes[0] : -1,
+          toBits(cellIndexes));
+    }
+
+    private static long toBits(int[] indexes) {
+      long bits = 0;
+      for (int index : indexes) {
+        bits |= 1L << index;
+      }
+      return bits;
     }
 
     @Override

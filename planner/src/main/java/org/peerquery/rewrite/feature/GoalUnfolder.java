@@ -1,6 +1,5 @@
 package org.peerquery.rewrite.feature;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,19 +23,24 @@ public final class GoalUnfolder {
   private final FeatureUnfolder features;
   private final boolean keepsNullRows;
 
-  /** By feature of the goal. */
+  // By feature of the goal. A packed transfer is valid for an entry without results.
   private long[] entries = {};
+  private long[] transfers = {};
 
-  // By member whose results are a list. A member is a feature of the goal, or a join of those that
+  /** The features of one join. */
+  private int[] joined = {};
+
+  // By member with several alternatives. A member is a feature of the goal, or a join of those that
   // share a branch of the rule.
   private int[] firstChoices = {};
   private int[] choices = {};
   private int memberCount;
 
-  // The goal in work, and a bit for each of its features, modulo 64.
-  private int[] result = new int[16];
+  // The goal in work. The features that all its alternatives have are marked with its stamp.
+  private int[] result = new int[Long.SIZE];
   private int resultLength;
-  private long resultBits;
+  private int[] stamps = new int[Long.SIZE];
+  private int stamp;
 
   private boolean isComplete;
 
@@ -72,6 +76,8 @@ public final class GoalUnfolder {
     isComplete = true;
     if (goal.length > entries.length) {
       entries = new long[2 * goal.length];
+      transfers = new long[2 * goal.length];
+      joined = new int[2 * goal.length];
       firstChoices = new int[2 * goal.length];
       choices = new int[2 * goal.length];
     }
@@ -79,11 +85,11 @@ public final class GoalUnfolder {
     features.selectTransition(steps, transitionIndex, source);
     int endRule = steps.getFirstRule(transitionIndex + 1);
     for (int rule = steps.getFirstRule(transitionIndex); rule < endRule; rule++) {
-      if (unfoldMembers(goal, steps, rule)) {
-        int inlineLength = resultLength;
+      if (unfoldMembers(goal, steps, rule, source)) {
+        int commonLength = resultLength;
         int resultCount = 0;
         do {
-          resultLength = inlineLength;
+          resultLength = commonLength;
           addResult(steps.getLists(), source, results);
           isComplete &= ++resultCount < MAX_RESULT_COUNT && isExact;
         } while (resultCount < MAX_RESULT_COUNT && advanceChoices(steps.getLists()));
@@ -93,66 +99,82 @@ public final class GoalUnfolder {
   }
 
   /**
-   * Returns whether each member has a result. Then {@code result} has the inline ones, and the
-   * first of each list is chosen.
+   * Returns whether each member has a result. Then {@code result} has the features of those with
+   * one alternative, and the first of each other is chosen.
    */
-  private boolean unfoldMembers(int[] goal, StepTable steps, int rule) {
+  private boolean unfoldMembers(int[] goal, StepTable steps, int rule, FeatureTable source) {
     int seenBranches = 0;
     int sharedBranches = 0;
-    boolean hasNewFeature = false;
-    int redundancy = steps.skipsRedundantRules() ? REDUNDANT : 0;
+    int commonFlags = -1;
+    boolean mayLackUnfolding = false;
     for (int index = 0; index < goal.length; index++) {
       long entry = steps.getEntry(goal[index], rule);
-      if (entry == 0) {
-        entry = loadBranches(goal[index], steps, rule);
+      if (getResults(entry) == 0) {
+        long transfer = features.findPackedTransfer(goal[index], rule);
+        entry = entry != 0 ? entry : loadBranches(goal[index], transfer, steps, rule);
+        transfers[index] = transfer;
+        mayLackUnfolding |= !PackedTransfer.hasOneUnfolding(transfer);
       }
       if (getResults(entry) == StepTable.NO_RESULT) {
         return false;
       }
       entries[index] = entry;
-      redundancy &= (int) entry;
-      hasNewFeature |= getResults(entry) == 0;
-      sharedBranches |= seenBranches & getBranches(entry);
-      seenBranches |= getBranches(entry);
+      commonFlags &= (int) entry;
+      sharedBranches |= seenBranches & (int) entry;
+      seenBranches |= (int) entry;
     }
-    if (redundancy != 0) {
+    if ((commonFlags & REDUNDANT) != 0 && steps.skipsRedundantRules()) {
       return false;
     }
+    sharedBranches &= BRANCH_MASK;
     if (sharedBranches != 0) {
       sharedBranches = removeIndependentBranches(goal, steps, rule, sharedBranches);
     }
-    if (hasNewFeature && !findUnfoldings(goal, steps, rule, sharedBranches)) {
+    if (mayLackUnfolding && !findUnfoldings(goal, steps, rule, sharedBranches)) {
       return false;
     }
     memberCount = 0;
     resultLength = 0;
-    resultBits = 0;
     isExact = true;
+    if (++stamp == 0) {
+      Arrays.fill(stamps, stamp++);
+    }
+    reserveResult(source);
     for (int index = 0; index < goal.length; index++) {
       long entry = entries[index];
-      if ((getBranches(entry) & sharedBranches) == 0) {
+      if (((int) entry & sharedBranches) == 0) {
         int results = getResults(entry);
         if (results == 0) {
-          results = features.unfoldFeature(goal[index], rule);
+          results = features.unfoldFeature(goal[index], transfers[index], rule);
           steps.setEntry(goal[index], rule, (int) entry, results);
+          reserveResult(source);
         }
         if (!addMember(results, steps)) {
           return false;
         }
       }
     }
-    return sharedBranches == 0 || addJoins(goal, steps, rule, sharedBranches);
+    return sharedBranches == 0 || addJoins(goal, steps, rule, sharedBranches, source);
+  }
+
+  /** Makes room for all features of {@code source}, and for the write of a duplicate. */
+  private void reserveResult(FeatureTable source) {
+    if (result.length <= source.getSize()) {
+      result = Arrays.copyOf(result, 2 * source.getSize());
+      stamps = Arrays.copyOf(stamps, result.length);
+    }
   }
 
   /** Returns false if a feature has no unfolding, before the results of any other are numbered. */
   private boolean findUnfoldings(int[] goal, StepTable steps, int rule, int sharedBranches) {
     for (int index = 0; index < goal.length; index++) {
       long entry = entries[index];
-      if (getResults(entry) == 0
-          && (getBranches(entry) & sharedBranches) == 0
-          && features.hasNoUnfolding(goal[index], rule)) {
-        steps.setEntry(goal[index], rule, (int) entry, StepTable.NO_RESULT);
-        return false;
+      if (getResults(entry) == 0 && (getBranches(entry) & sharedBranches) == 0) {
+        transfers[index] = features.loadTransfer(goal[index], transfers[index], rule);
+        if (PackedTransfer.isEmpty(transfers[index])) {
+          steps.setEntry(goal[index], rule, (int) entry, StepTable.NO_RESULT);
+          return false;
+        }
       }
     }
     return true;
@@ -166,8 +188,8 @@ public final class GoalUnfolder {
     return (int) (entry >> Integer.SIZE);
   }
 
-  private long loadBranches(int feature, StepTable steps, int rule) {
-    long packed = features.findPackedTransfer(feature, rule);
+  private long loadBranches(int feature, long knownTransfer, StepTable steps, int rule) {
+    long packed = knownTransfer;
     long branches = PackedTransfer.getBranches(packed, steps.getTarget().getFactors());
     if (!PackedTransfer.hasBranches(packed)) {
       branches = features.findBranches(feature, rule);
@@ -178,7 +200,10 @@ public final class GoalUnfolder {
         rule,
         KNOWN
             | (PackedTransfer.isRedundant(packed) ? REDUNDANT : 0)
-            | (int) PackedFactors.foldBits(branches, BRANCH_BIT_COUNT),
+            | (int)
+                (branches >>> BRANCH_BIT_COUNT == 0
+                    ? branches
+                    : PackedFactors.foldBits(branches, BRANCH_BIT_COUNT)),
         PackedTransfer.isEmpty(packed) ? StepTable.NO_RESULT : 0);
   }
 
@@ -204,7 +229,8 @@ public final class GoalUnfolder {
     return sharedBranches;
   }
 
-  private boolean addJoins(int[] goal, StepTable steps, int rule, int sharedBranches) {
+  private boolean addJoins(
+      int[] goal, StepTable steps, int rule, int sharedBranches, FeatureTable source) {
     for (int rest = sharedBranches; rest != 0; ) {
       int joinedBranches = Integer.lowestOneBit(rest);
       for (int previous = 0; previous != joinedBranches; ) {
@@ -214,7 +240,9 @@ public final class GoalUnfolder {
           joinedBranches |= (branches & joinedBranches) != 0 ? branches : 0;
         }
       }
-      if (!addMember(unfoldJoin(goal, joinedBranches, steps, rule), steps)) {
+      int results = unfoldJoin(goal, joinedBranches, steps, rule);
+      reserveResult(source);
+      if (!addMember(results, steps)) {
         return false;
       }
       rest &= ~joinedBranches;
@@ -224,42 +252,54 @@ public final class GoalUnfolder {
 
   private int unfoldJoin(int[] goal, int joinedBranches, StepTable steps, int rule) {
     long key = FeatureKeys.appendFeature(FeatureKeys.JOIN, rule);
+    int joinedCount = 0;
     for (int index = 0; index < goal.length; index++) {
       if ((getBranches(entries[index]) & joinedBranches) != 0) {
         key = FeatureKeys.appendFeature(key, goal[index]);
+        joined[joinedCount++] = goal[index];
       }
     }
-    Integer known = key == FeatureKeys.NO_KEY ? null : steps.getJoinResults().get(key);
-    if (known != null) {
-      return known;
-    }
-    List<Integer> members = new ArrayList<>();
-    for (int index = 0; index < goal.length; index++) {
-      if ((getBranches(entries[index]) & joinedBranches) != 0) {
-        members.add(goal[index]);
+    int results = key == FeatureKeys.NO_KEY ? 0 : steps.findJoinResults(key);
+    if (results == 0) {
+      results = features.unfoldJoin(joined, joinedCount, rule);
+      if (key != FeatureKeys.NO_KEY) {
+        steps.addJoinResults(key, results);
       }
     }
-    int results = features.unfoldJoin(members, rule);
-    return key == FeatureKeys.NO_KEY ? results : steps.getJoinResults().put(key, results);
+    return results;
   }
 
   /** Returns whether {@code results} have an alternative. */
   private boolean addMember(int results, StepTable steps) {
     if (results < 0) {
       for (int rest = results & Integer.MAX_VALUE; rest != 0; rest >>= StepTable.INLINE_BITS) {
-        addFeature((rest & ((1 << StepTable.INLINE_BITS) - 1)) - 1);
+        addCommonFeature((rest & ((1 << StepTable.INLINE_BITS) - 1)) - 1);
       }
       return results != StepTable.NO_RESULT;
     }
     int[] lists = steps.getLists();
-    if (lists[results + 1] == 0) {
+    int end = results + 2 + lists[results + 1];
+    if (end == results + 2) {
       isComplete &= lists[results] != 0;
       return false;
     }
     isExact &= lists[results] != 0;
-    firstChoices[memberCount] = results + 1;
-    choices[memberCount++] = results + 1;
+    if (lists[end] == 0) {
+      for (int position = results + 2; position < end; position++) {
+        addCommonFeature(lists[position]);
+      }
+    } else {
+      firstChoices[memberCount] = results + 1;
+      choices[memberCount++] = results + 1;
+    }
     return true;
+  }
+
+  /** Each member brings the filters of the rule, which the goal needs once. */
+  private void addCommonFeature(int feature) {
+    result[resultLength] = feature;
+    resultLength += stamps[feature] == stamp ? 0 : 1;
+    stamps[feature] = stamp;
   }
 
   private boolean advanceChoices(int[] lists) {
@@ -278,28 +318,23 @@ public final class GoalUnfolder {
     for (int index = 0; index < memberCount; index++) {
       int choice = choices[index];
       for (int position = choice + 1; position <= choice + lists[choice]; position++) {
-        addFeature(lists[position]);
+        addChosenFeature(lists[position]);
       }
     }
-    int[] goal = Arrays.copyOf(result, resultLength);
-    if (source.getKnownColumns(goal) != 0 || keepsNullRows) {
-      results.add(goal);
+    for (int index = 0; index < resultLength; index++) {
+      if (source.getColumns(result[index]) != 0 || keepsNullRows) {
+        results.add(Arrays.copyOf(result, resultLength));
+        return;
+      }
     }
   }
 
-  /** Each member brings the filters of the rule, which the goal needs once. */
-  private void addFeature(int feature) {
-    if ((resultBits >> feature & 1) != 0) {
-      for (int index = 0; index < resultLength; index++) {
-        if (result[index] == feature) {
-          return;
-        }
+  private void addChosenFeature(int feature) {
+    for (int index = 0; index < resultLength; index++) {
+      if (result[index] == feature) {
+        return;
       }
     }
-    if (resultLength == result.length) {
-      result = Arrays.copyOf(result, 2 * resultLength);
-    }
     result[resultLength++] = feature;
-    resultBits |= 1L << feature;
   }
 }

@@ -62,7 +62,9 @@ public final class RoundTripChecker {
     FeatureTable start = new FeatureTable(projections, factors, TABLE_CAPACITY);
     FeatureTable middle =
         new FeatureTable(projections, trip.getFirst().getSourceFactors(), TABLE_CAPACITY);
-    int[] container = {start.internFeature(factor, projections.internCopies(factor.getSlotCount(), factors))};
+    int[] container = {
+      start.internFeature(factor, projections.internCopies(factor.getSlotCount(), factors))
+    };
     List<int[]> between = new ArrayList<>();
     List<int[]> results = new ArrayList<>();
     if (!unfoldGoals(List.of(container), start, trip.getFirst(), middle, between)

@@ -29,7 +29,7 @@ final class SmallMap {
   /** Adds an absent key, and returns {@code value}, which must be positive. */
   int put(int firstKey, int secondKey, int value) {
     if ((firstKey | secondKey) >>> KEY_BITS == 0 && value >>> VALUE_BITS == 0) {
-      if (2 * ++size > entries.length) {
+      if (3 * ++size > entries.length) {
         long[] oldEntries = entries;
         entries = new long[4 * oldEntries.length];
         for (long entry : oldEntries) {

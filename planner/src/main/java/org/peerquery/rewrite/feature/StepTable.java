@@ -3,7 +3,6 @@ package org.peerquery.rewrite.feature;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.factor.MemoTable;
 import org.peerquery.rewrite.graph.Transition;
 
 /**
@@ -30,6 +29,7 @@ public final class StepTable {
   private static final int INITIAL_LIST_LENGTH = 16;
   private static final int[] NO_INTS = {};
   private static final long[] NO_ENTRIES = {};
+  private static final long[] NO_JOINS = new long[2];
 
   private final FeatureTable target;
   private final @Nullable Transition[] transitions;
@@ -48,7 +48,10 @@ public final class StepTable {
   /** No list starts at 0. */
   private int listLength = 1;
 
-  private @Nullable MemoTable<Integer> joinResults;
+  /** An open hash table. An entry is the key of joined features, and then their results. */
+  private long[] joinResults = NO_JOINS;
+
+  private int joinCount;
 
   /** The table for goals with another anchor, which take other rules. */
   private @Nullable StepTable next;
@@ -176,11 +179,32 @@ public final class StepTable {
     return listLength++;
   }
 
-  /** Returns the results of joined features. */
-  MemoTable<Integer> getJoinResults() {
-    if (joinResults == null) {
-      joinResults = new MemoTable<>();
+  /** Returns the results of joined features, or 0. {@code key} is one of {@link FeatureKeys}. */
+  int findJoinResults(long key) {
+    return (int) joinResults[findJoinSlot(key) + 1];
+  }
+
+  void addJoinResults(long key, int results) {
+    if (4 * ++joinCount > joinResults.length) {
+      long[] oldEntries = joinResults;
+      joinResults = new long[Math.max(16, 2 * oldEntries.length)];
+      for (int slot = 0; slot < oldEntries.length; slot += 2) {
+        if (oldEntries[slot] != 0) {
+          System.arraycopy(oldEntries, slot, joinResults, findJoinSlot(oldEntries[slot]), 2);
+        }
+      }
     }
-    return joinResults;
+    int slot = findJoinSlot(key);
+    joinResults[slot] = key;
+    joinResults[slot + 1] = results;
+  }
+
+  private int findJoinSlot(long key) {
+    int mask = joinResults.length - 2;
+    int slot = SmallMap.hashKey(key ^ key >>> 31) & mask;
+    while (joinResults[slot] != key && joinResults[slot] != 0) {
+      slot = (slot + 2) & mask;
+    }
+    return slot;
   }
 }
