@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,14 @@ final class Corpus {
   private static final int LETTERS_PER_BOX = 20;
 
   /**
-   * Later filler letters, which no database of 10 MB has, go to private persons. Otherwise every
-   * large archive would hold hundreds of letters to each queried person
-   * (journal/large-databases.md).
+   * Later filler letters, which no database of 10 MB has, have names and title words from long Zipf
+   * distributions. If they went to shared persons, every large archive would hold hundreds of
+   * letters to each (journal/large-databases.md).
    */
   private static final int LETTERS_TO_SHARED_PERSONS = 64_000;
+
+  private static final int RARE_WORD_COUNT = 20_000_000;
+  private static final int MAX_RARE_WORDS_PER_TITLE = 3;
 
   private static final Map<Field, Integer> NULL_PERCENTAGES =
       Map.of(
@@ -98,10 +102,13 @@ final class Corpus {
   }
 
   Letter createFillerLetter(int peer, long index) {
+    long number = lettersByPeer.get(peer).size() + index;
     int sender =
-        persons.choosePrivatePerson(
-            computeHash(seed + 3000 + peer, index / FILLER_LETTERS_PER_PERSON));
-    return createLetter(peer, lettersByPeer.get(peer).size() + index, sender, value -> value);
+        number < LETTERS_TO_SHARED_PERSONS
+            ? persons.choosePrivatePerson(
+                computeHash(seed + 3000 + peer, index / FILLER_LETTERS_PER_PERSON))
+            : Persons.chooseRarePerson(computeHash(seed + 3000 + peer, index));
+    return createLetter(peer, number, sender, value -> value);
   }
 
   /** Returns a letter that queries would match, if the peer did not suppress it. */
@@ -159,7 +166,7 @@ final class Corpus {
     int recipient =
         number < LETTERS_TO_SHARED_PERSONS
             ? (int) (recipientHash % persons.getCount())
-            : persons.choosePrivatePerson(recipientHash);
+            : Persons.chooseRarePerson(computeHash(hash, 0));
     int knownFields = schema.fieldMask() | Field.INSTITUTION.getBit();
     if (recipient / 2 == sender / 2) {
       knownFields &= ~Field.RECIPIENT.getGroupMask();
@@ -178,6 +185,16 @@ final class Corpus {
       }
     }
     return new Letter(peer, sender, recipient, values);
+  }
+
+  private static String formatRareWords(long hash) {
+    StringJoiner words = new StringJoiner(" ");
+    for (int index = computeIndex(hash, 3, MAX_RARE_WORDS_PER_TITLE); index >= 0; index--) {
+      words.add(
+          Vocabulary.formatRareWord(
+              ZipfDistribution.computeRank(computeHash(hash, 4 + index), RARE_WORD_COUNT)));
+    }
+    return words.toString();
   }
 
   private @Nullable Object createValue(Field field, int peer, long number, int person, long hash) {
@@ -201,7 +218,9 @@ final class Corpus {
           chooseElement(hash, 1, Vocabulary.TITLE_OPENINGS)
               + chooseElement(hash, 2, Vocabulary.TOPICS)
               + " and "
-              + chooseElement(hash, 3, Vocabulary.TOPICS);
+              + (number < LETTERS_TO_SHARED_PERSONS || person < persons.getCount()
+                  ? chooseElement(hash, 3, Vocabulary.TOPICS)
+                  : formatRareWords(hash));
       case DATE ->
           LocalDate.of(
                   (int) persons.getBirthYear(person) + 20 + computeIndex(hash, 1, 40),

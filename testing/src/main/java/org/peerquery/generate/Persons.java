@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
  */
 final class Persons {
   private static final int PERSONS_PER_BIRTHPLACE = 3;
+  private static final int FIRST_RARE_PERSON = 2 * Vocabulary.SURNAME_COUNT;
+  private static final int RARE_PERSON_COUNT = 50_000_000;
 
   private final long seed;
   private final int count;
@@ -48,7 +50,15 @@ final class Persons {
     return count + (int) (hash % (2L * Vocabulary.SURNAME_COUNT - count));
   }
 
+  /** Maps {@code hash} to one of the further persons that only large databases have. */
+  static int chooseRarePerson(long hash) {
+    return FIRST_RARE_PERSON + ZipfDistribution.computeRank(hash, RARE_PERSON_COUNT);
+  }
+
   String getSurname(int person) {
+    if (person >= FIRST_RARE_PERSON) {
+      return Vocabulary.formatRareSurname((person - FIRST_RARE_PERSON) / 2);
+    }
     return Vocabulary.formatSurname((int) surnames.mapForward(person / 2));
   }
 

@@ -119,6 +119,24 @@ final class Vocabulary {
         .toList();
   }
 
+  /**
+   * Returns a word of two or more letters for each {@code number}, longer for a larger one. It
+   * starts with a vowel, and so with no result of {@link #formatSurname}.
+   */
+  static String formatRareWord(int number) {
+    StringBuilder word = new StringBuilder();
+    for (int rest = number; rest >= 0; rest = rest / 80 - 1) {
+      word.append(VOWELS.charAt(rest % 5)).append(CONSONANTS.charAt(rest / 5 % 16));
+    }
+    return word.toString();
+  }
+
+  /** Returns a surname for each {@code number}. No query of the mix matches it. */
+  static String formatRareSurname(int number) {
+    return capitalizeWord(formatRareWord(number / SURNAME_ENDINGS.size()))
+        + SURNAME_ENDINGS.get(number % SURNAME_ENDINGS.size());
+  }
+
   static String formatPlace(long hash) {
     return capitalizeWord(formatTown((int) (hash % PLACE_COUNT) * 4 + 1));
   }

@@ -16,6 +16,12 @@ final class ZipfDistribution {
     }
   }
 
+  /** Maps {@code hash} to a rank below {@code size}, with about the same distribution. */
+  static int computeRank(long hash, int size) {
+    double fraction = (hash >>> 10) / (double) (1L << 53);
+    return Math.min(size, (int) Math.pow(size + 1.0, fraction)) - 1;
+  }
+
   int drawRank(Random random) {
     int index =
         Arrays.binarySearch(

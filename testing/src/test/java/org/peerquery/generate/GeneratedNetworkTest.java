@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -170,6 +171,20 @@ class GeneratedNetworkTest {
         assertThat(LocalDate.parse(date).getDayOfMonth()).isLessThan(Corpus.FIRST_RESERVED_DAY);
       }
     }
+  }
+
+  @Test
+  void largeDatabaseHasFrequentAndManyRareNames() {
+    Map<Object, Integer> countsByName = new HashMap<>();
+    for (int index = 0; index < 20_000; index++) {
+      Letter letter = LARGE_NETWORK.getCorpus().createFillerLetter(0, 100_000 + index);
+      countsByName.merge(letter.getValue(Field.SENDER), 1, Integer::sum);
+    }
+
+    assertThat(countsByName.size()).isBetween(10_000, 15_000);
+    assertThat(Collections.max(countsByName.values())).isBetween(500, 1_500);
+    // The surnames that queries ask for start with a consonant.
+    assertThat(countsByName.keySet()).allMatch(name -> name.toString().matches("[AEIOU].*"));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.peerquery.storage.connector.sqlite.PageChecksums;
 
 /**
@@ -21,7 +23,6 @@ final class PageScrubber {
    */
   static final long MAX_PAGE_COUNT = 1L << 25;
 
-  private static final int PAGES_PER_READ = 64;
   private static final int INTERIOR_INDEX = 2;
   private static final int INTERIOR_TABLE = 5;
   private static final int LEAF_INDEX = 10;
@@ -31,23 +32,28 @@ final class PageScrubber {
 
   private PageScrubber() {}
 
-  /** Skips the first page, which holds only the header and the schema. */
   static void scrubFile(Path file) throws IOException {
-    ByteBuffer pages = ByteBuffer.allocate(PAGES_PER_READ * PAGE_BYTES);
-    ByteBuffer zeros = ByteBuffer.allocate(PAGE_BYTES);
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      for (long position = PAGE_BYTES; channel.read(pages.clear(), position) >= PAGE_BYTES; ) {
-        int pageCount = pages.position() / PAGE_BYTES;
-        for (int index = 0; index < pageCount; index++, position += PAGE_BYTES) {
-          ByteBuffer page = pages.slice(index * PAGE_BYTES, PAGE_BYTES);
-          int start = findUnallocatedStart(page);
-          int length = page.getChar(CONTENT_START_OFFSET) - start;
-          if (start > 0 && !page.slice(start, length).equals(zeros.clear().limit(length))) {
-            while (zeros.hasRemaining()) {
-              channel.write(zeros, position + start + zeros.position());
-            }
-          }
+    BitSet pageIndexes = new BitSet();
+    pageIndexes.set(0, Math.toIntExact(Files.size(file) / PAGE_BYTES));
+    scrubPages(file, pageIndexes);
+  }
+
+  /** Skips the first page, which holds only the header and the schema. */
+  static void scrubPages(Path file, BitSet pageIndexes) throws IOException {
+    byte[] zeros = new byte[PAGE_BYTES];
+    byte[] page = new byte[PAGE_BYTES];
+    try (RandomAccessFile pages = new RandomAccessFile(file.toFile(), "rw")) {
+      for (int index = pageIndexes.nextSetBit(1);
+          index >= 0;
+          index = pageIndexes.nextSetBit(index + 1)) {
+        long position = (long) index * PAGE_BYTES;
+        pages.seek(position);
+        pages.readFully(page);
+        int start = findUnallocatedStart(ByteBuffer.wrap(page));
+        int end = ByteBuffer.wrap(page).getChar(CONTENT_START_OFFSET);
+        if (start > 0 && !Arrays.equals(page, start, end, zeros, start, end)) {
+          pages.seek(position + start);
+          pages.write(zeros, start, end - start);
         }
       }
     }

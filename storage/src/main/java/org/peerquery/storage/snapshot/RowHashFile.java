@@ -55,7 +55,7 @@ public final class RowHashFile extends DiffBase implements AutoCloseable {
   }
 
   private static void copyHashes(Snapshot snapshot, Path file) throws IOException, SQLException {
-    try (StoreConnection source = StoreConnection.openForReading(snapshot.getFile());
+    try (StoreConnection source = snapshot.openConnection();
         StoreConnection target = StoreConnection.openForWriting(file)) {
       for (int index = 0; index < snapshot.getMetadata().getTablesCount(); index++) {
         RowHashTable copy = new RowHashTable(target, index);

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.sqlite.ImmutableSession;
 import org.peerquery.storage.connector.sqlite.PageChecksums;
+import org.peerquery.storage.connector.sqlite.PageFile;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
@@ -73,6 +75,9 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   /** False for a file of release 0.2.0, until its content is verified. */
   private volatile boolean hasPageChecksums;
 
+  /** See {@link PageFile}. */
+  private volatile boolean isOverlay;
+
   /** Whether subqueries may read the file. */
   private volatile boolean isReadable;
 
@@ -103,7 +108,10 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     this.file = file;
     this.counters = counters;
     this.byteCount = Files.size(file);
-    hasPageChecksums = PageChecksums.hasTrailer(file, snapshotId);
+    try (PageFile pages = PageFile.openFile(file)) {
+      hasPageChecksums = pages.getContentId() == snapshotId;
+      isOverlay = pages.isOverlay();
+    }
     isReadable = hasPageChecksums;
     hasIntactSearchIndexes = hasPageChecksums;
     try (StoreConnection connection = openConnection()) {
@@ -401,6 +409,26 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     return metadata;
   }
 
+  boolean isOverlay() {
+    return isOverlay;
+  }
+
+  /** Returns a name of the complete file that holds most pages. */
+  Path getBaseFile() {
+    return isOverlay ? PageFile.resolveBase(file) : file;
+  }
+
+  /** Renames {@code completeFile}, which has the same pages, to the file of this overlay. */
+  void replaceOverlay(Path completeFile) throws IOException {
+    boolean isVerified = !needsVerification();
+    Files.move(completeFile, file, StandardCopyOption.ATOMIC_MOVE);
+    isOverlay = false;
+    byteCount = Files.size(file);
+    if (isVerified) {
+      markVerified();
+    }
+  }
+
   void markVerified() {
     verifiedModificationMillis = file.toFile().lastModified();
   }
@@ -416,7 +444,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   boolean verifyFile() throws IOException {
     long modificationMillis = file.toFile().lastModified();
     if (isDamaged
-        || (hasPageChecksums ? !PageChecksums.verifyPages(file) : !awaitContentVerification())) {
+        || (hasPageChecksums ? !PageFile.verifyFile(file) : !awaitContentVerification())) {
       isDamaged = true;
       return false;
     }
@@ -486,7 +514,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     return new ImmutableSession(file, getId(), hasPageChecksums);
   }
 
-  private StoreConnection openConnection() throws SQLException {
+  StoreConnection openConnection() throws SQLException {
     return hasPageChecksums
         ? StoreConnection.openVerified(file)
         : StoreConnection.openForReading(file);

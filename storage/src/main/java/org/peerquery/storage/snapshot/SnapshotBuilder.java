@@ -1,9 +1,7 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,9 @@ import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.sqlite.OverlayWriter;
 import org.peerquery.storage.connector.sqlite.PageChecksums;
+import org.peerquery.storage.connector.sqlite.PageFile;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
 import org.peerquery.wire.LayoutCodec;
@@ -22,6 +22,12 @@ import org.peerquery.wire.Messages;
 
 /** Writes the file of the snapshot that a diff leads to. Used once. */
 final class SnapshotBuilder {
+  /**
+   * An inserted or deleted row changes about four pages, and the merge of an overlay writes them
+   * again.
+   */
+  private static final int MIN_PAGES_PER_CHANGE = 8;
+
   private final DiffFile diff;
   private final @Nullable Snapshot base;
   private final SnapshotProgress progress;
@@ -29,9 +35,33 @@ final class SnapshotBuilder {
   private long totalWork;
 
   SnapshotBuilder(DiffFile diff, @Nullable Snapshot base, SnapshotProgress progress) {
+    if (base != null && !StoreSchema.hasSameColumns(base.getLayout(), diff.getLayout())) {
+      throw Messages.createError("the diff has other columns than its base");
+    }
     this.diff = diff;
     this.base = base;
     this.progress = progress;
+  }
+
+  /** Returns whether {@link #buildOverlay} can be used, and probably writes less than a copy. */
+  boolean prefersOverlay(long diffByteCount) throws SQLException {
+    if (base == null
+        || base.isOutdated()
+        || base.getMetadata().getFileRevision() < StoreSchema.FILE_REVISION) {
+      return false;
+    }
+    long changeCount = 0;
+    for (int index = 0; index < diff.getLayout().tables().size(); index++) {
+      changeCount +=
+          diff.getCounts(index).getInsertedCount() + diff.getCounts(index).getDeletedCount();
+    }
+    long pageCount = PageChecksums.countPages(base.getByteCount());
+    try (StoreConnection connection = StoreConnection.openVerified(base.getFile())) {
+      return changeCount * MIN_PAGES_PER_CHANGE <= pageCount
+          && diffByteCount * MIN_PAGES_PER_CHANGE <= base.getByteCount()
+          && 2 * pageCount < PageScrubber.MAX_PAGE_COUNT
+          && !hasManyFreePages(connection);
+    }
   }
 
   /**
@@ -40,67 +70,88 @@ final class SnapshotBuilder {
    */
   void buildFile(Path file, long maxByteCount) throws IOException, SQLException {
     if (base != null) {
-      if (!StoreSchema.hasSameColumns(base.getLayout(), diff.getLayout())) {
-        throw Messages.createError("the diff has other columns than its base");
+      // The id is derived from the base's stored digests, so only the checksums verify its rows.
+      try (PageFile source = PageFile.openFile(base.getFile())) {
+        source.copyPages(file);
       }
-      Files.copy(base.getFile(), file, StandardCopyOption.REPLACE_EXISTING);
-      // The id is derived from the base's stored digests, so it does not verify the copied rows.
-      if (!PageChecksums.verifyPages(file)) {
-        throw new IOException("the copy of " + base.getFile() + " does not match its checksum");
-      }
-      PageChecksums.removeTrailer(file);
     }
-    boolean needsScrubbing;
+    boolean canBeScrubbed;
     try (StoreConnection connection = StoreConnection.openForWriting(file)) {
-      connection.queryNumber(
-          "PRAGMA max_page_count = " + Math.max(1, PageChecksums.countPages(maxByteCount)));
-      List<TableWriter> writers = new ArrayList<>();
-      for (int index = 0; index < diff.getLayout().tables().size(); index++) {
-        writers.add(
-            new TableWriter(
-                connection,
-                diff,
-                index,
-                base == null ? null : base.getMetadata().getTables(index),
-                base != null && base.isOutdated()));
-        totalWork += writers.getLast().estimateWork();
-      }
-      SnapshotProto.SnapshotMetadata.Builder metadata =
-          SnapshotProto.SnapshotMetadata.newBuilder()
-              .setFormatVersion(StoreSchema.FORMAT_VERSION)
-              .setFileRevision(StoreSchema.FILE_REVISION)
-              .setKeepsEqualRows(diff.keepsEqualRows())
-              .setPeriodRevision(diff.getPeriodRevision())
-              .setTokenizerVersion(Words.VERSION)
-              .setSnapshotId(diff.getSnapshotId())
-              .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
-      for (TableWriter writer : writers) {
-        metadata.addTables(
-            writer.applyDiff(
-                diff,
-                Objects.requireNonNull(file.getParent()),
-                TableDiffer.DEFAULT_MAX_HASH_COUNT,
-                this::addWork));
-      }
-      if (TableDigest.computeSnapshotId(diff.getLayout(), metadata.getTablesList())
-          != diff.getSnapshotId()) {
-        throw Messages.createError(
-            "the rows do not hash to the snapshot id " + Snapshot.formatId(diff.getSnapshotId()));
-      }
-      connection.writeProperties(metadata.build(), buildSummary(connection, writers));
-      connection.executeSql("COMMIT");
-      long pageCount = connection.queryNumber("PRAGMA page_count");
-      needsScrubbing = writers.stream().anyMatch(TableWriter::hasDeletions);
-      if (connection.queryNumber("PRAGMA freelist_count") * 3 > pageCount
-          || (needsScrubbing && pageCount >= PageScrubber.MAX_PAGE_COUNT)) {
+      boolean hasDeletions = applyDiff(connection, file, maxByteCount);
+      if (hasManyFreePages(connection) || (hasDeletions && !canBeScrubbed(connection))) {
         connection.executeSql("VACUUM");
-        needsScrubbing = false;
       }
+      canBeScrubbed = canBeScrubbed(connection);
     }
-    if (needsScrubbing) {
+    // Also without deletions, since an overlay that deletes a row scrubs only its own pages.
+    if (canBeScrubbed) {
       PageScrubber.scrubFile(file);
     }
     PageChecksums.writeTrailer(file, diff.getSnapshotId());
+  }
+
+  /** Like {@link #buildFile}, but writes only the pages that differ from the base's base file. */
+  void buildOverlay(Path file, long maxByteCount) throws IOException, SQLException {
+    try (PageFile source = PageFile.openFile(Objects.requireNonNull(base).getFile());
+        OverlayWriter overlay = new OverlayWriter(source, file)) {
+      try (StoreConnection connection = StoreConnection.openForWriting(file, overlay)) {
+        applyDiff(connection, file, maxByteCount);
+      }
+      PageScrubber.scrubPages(file, overlay.listPages());
+      overlay.writeTrailer(diff.getSnapshotId());
+    }
+  }
+
+  /** Commits the changes, and returns whether they delete a row. */
+  private boolean applyDiff(StoreConnection connection, Path file, long maxByteCount)
+      throws IOException, SQLException {
+    connection.queryNumber(
+        "PRAGMA max_page_count = " + Math.max(1, PageChecksums.countPages(maxByteCount)));
+    List<TableWriter> writers = new ArrayList<>();
+    for (int index = 0; index < diff.getLayout().tables().size(); index++) {
+      writers.add(
+          new TableWriter(
+              connection,
+              diff,
+              index,
+              base == null ? null : base.getMetadata().getTables(index),
+              base != null && base.isOutdated()));
+      totalWork += writers.getLast().estimateWork();
+    }
+    SnapshotProto.SnapshotMetadata.Builder metadata =
+        SnapshotProto.SnapshotMetadata.newBuilder()
+            .setFormatVersion(StoreSchema.FORMAT_VERSION)
+            .setFileRevision(StoreSchema.FILE_REVISION)
+            .setKeepsEqualRows(diff.keepsEqualRows())
+            .setPeriodRevision(diff.getPeriodRevision())
+            .setTokenizerVersion(Words.VERSION)
+            .setSnapshotId(diff.getSnapshotId())
+            .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
+    for (TableWriter writer : writers) {
+      metadata.addTables(
+          writer.applyDiff(
+              diff,
+              Objects.requireNonNull(file.getParent()),
+              TableDiffer.DEFAULT_MAX_HASH_COUNT,
+              this::addWork));
+    }
+    if (TableDigest.computeSnapshotId(diff.getLayout(), metadata.getTablesList())
+        != diff.getSnapshotId()) {
+      throw Messages.createError(
+          "the rows do not hash to the snapshot id " + Snapshot.formatId(diff.getSnapshotId()));
+    }
+    connection.writeProperties(metadata.build(), buildSummary(connection, writers));
+    connection.executeSql("COMMIT");
+    return writers.stream().anyMatch(TableWriter::hasDeletions);
+  }
+
+  private static boolean hasManyFreePages(StoreConnection connection) throws SQLException {
+    return connection.queryNumber("PRAGMA freelist_count") * 3
+        > connection.queryNumber("PRAGMA page_count");
+  }
+
+  private static boolean canBeScrubbed(StoreConnection connection) throws SQLException {
+    return connection.queryNumber("PRAGMA page_count") < PageScrubber.MAX_PAGE_COUNT;
   }
 
   /** The filters of a changed table are built anew, so that they keep no trace of deleted rows. */

@@ -149,7 +149,7 @@ public final class SnapshotRetention {
         deleteSnapshot(id);
       }
     }
-    return !replacementNanos.isEmpty();
+    return store.mergeOverlays() || !replacementNanos.isEmpty();
   }
 
   /** Deletes a snapshot at once, whatever may name it. */

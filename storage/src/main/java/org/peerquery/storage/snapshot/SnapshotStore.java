@@ -2,6 +2,7 @@ package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.sqlite.PageFile;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,22 +30,30 @@ import org.sqlite.SQLiteErrorCode;
  * time may add or verify snapshots. Interrupting that thread cancels its work.
  *
  * <p>Each snapshot is one file, named by its id, which gets that name once it is complete and
- * synced, and never changes. So a crash or a full disk loses no snapshot, and any number can be
- * read at once.
+ * synced. So a crash or a full disk loses no snapshot, and any number can be read at once. After a
+ * small change the file is an {@linkplain PageFile overlay}, until {@link OverlayMerger} ends that.
  */
 public final class SnapshotStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
   private static final String SNAPSHOT_SUFFIX = ".db";
+  private static final String BASE_SUFFIX = ".base";
   private static final String DIFF_SUFFIX = ".diff";
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   /** Matches the names of the files that a store creates. It leaves all others alone. */
   private static final Pattern FILE_NAME_PATTERN =
-      Pattern.compile("[0-9a-f]{16}\\.(db|diff|[0-9]+\\.kept)|[0-9]{10,20}\\.tmp");
+      Pattern.compile("[0-9a-f]{16}\\.(db|db\\.base|diff|[0-9]+\\.kept)|[0-9]{10,20}\\.tmp");
 
   private final Path directory;
   private final EvaluatorCounters counters;
   private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
+
+  /** Guarded by {@code this}. */
+  private final OverlayMerger merger = new OverlayMerger(this);
+
+  /** Whether a build reads a base file, which no merge may then change. Guarded by {@code this}. */
+  private boolean isBuildingOverlay;
+
   private SnapshotExporter.@Nullable ExportedState lastExport;
 
   /**
@@ -59,6 +69,7 @@ public final class SnapshotStore implements AutoCloseable {
         openSavedSnapshot(file);
       }
     }
+    deleteUnusedBaseFiles();
   }
 
   /** Lists the files that a store has created in {@code directory}, which need not exist. */
@@ -141,7 +152,7 @@ public final class SnapshotStore implements AutoCloseable {
           && !intactBase.needsVerification()) {
         return intactBase;
       }
-      Snapshot snapshot = applyDiff(diffFile, progress);
+      Snapshot snapshot = applyDiff(diffFile, progress, Long.MAX_VALUE, intactBase);
       long baseId;
       try (DiffFile diff = new DiffFile(diffFile)) {
         baseId = diff.getBaseId();
@@ -167,6 +178,13 @@ public final class SnapshotStore implements AutoCloseable {
   /** Also throws {@code TOO_LARGE} instead of growing the new file past {@code maxByteCount}. */
   public Snapshot applyDiff(Path diffFile, SnapshotProgress progress, long maxByteCount)
       throws IOException {
+    return applyDiff(diffFile, progress, maxByteCount, null);
+  }
+
+  /** The pages of {@code verifiedBase} are not verified again. */
+  private Snapshot applyDiff(
+      Path diffFile, SnapshotProgress progress, long maxByteCount, @Nullable Snapshot verifiedBase)
+      throws IOException {
     Path file = createTemporaryFile();
     try (DiffFile diff = new DiffFile(diffFile)) {
       Snapshot existing = findSnapshot(diff.getSnapshotId());
@@ -179,7 +197,20 @@ public final class SnapshotStore implements AutoCloseable {
             ErrorCode.NOT_FOUND,
             "the diff needs the snapshot " + Snapshot.formatId(diff.getBaseId()));
       }
-      new SnapshotBuilder(diff, base, progress).buildFile(file, maxByteCount);
+      SnapshotBuilder builder = new SnapshotBuilder(diff, base, progress);
+      if (base != null
+          && existing == null
+          && builder.prefersOverlay(Files.size(diffFile))
+          && (base.equals(verifiedBase) || base.verifyFile())
+          && beginOverlay(base, diff.getSnapshotId())) {
+        try {
+          builder.buildOverlay(file, maxByteCount);
+          return addSnapshot(file, diff.getSnapshotId());
+        } finally {
+          endOverlay();
+        }
+      }
+      builder.buildFile(file, maxByteCount);
       return addSnapshot(file, diff.getSnapshotId());
     } catch (SQLException e) {
       if (maxByteCount != Long.MAX_VALUE
@@ -210,6 +241,50 @@ public final class SnapshotStore implements AutoCloseable {
     }
   }
 
+  /** Links the base file durably. Returns false if the file system has no hard links. */
+  private synchronized boolean beginOverlay(Snapshot base, long snapshotId) throws IOException {
+    Path link = PageFile.resolveBase(resolveFile(snapshotId, SNAPSHOT_SUFFIX));
+    Files.deleteIfExists(link);
+    try {
+      Files.createLink(link, base.getBaseFile());
+    } catch (FileSystemException | UnsupportedOperationException e) {
+      LOGGER.debug("Copying {}, which cannot be linked", base.getBaseFile(), e);
+      return false;
+    }
+    syncFile(directory);
+    isBuildingOverlay = true;
+    return true;
+  }
+
+  private synchronized void endOverlay() throws IOException {
+    isBuildingOverlay = false;
+    deleteUnusedBaseFiles();
+  }
+
+  /** Deletes the links that a failed build, a replaced overlay or a crash has left. */
+  private synchronized void deleteUnusedBaseFiles() throws IOException {
+    for (Path link : listStoreFiles(directory)) {
+      String name = String.valueOf(link.getFileName());
+      if (name.endsWith(BASE_SUFFIX)) {
+        Snapshot user = findSnapshot(parseId(link));
+        // A file that did not open may do so after the next start.
+        if (user != null
+            ? !user.isOverlay()
+            : Files.notExists(resolveFile(parseId(link), SNAPSHOT_SUFFIX))) {
+          Files.delete(link);
+        }
+      }
+    }
+  }
+
+  /**
+   * Merges the overlays whose base file no other snapshot needs, which erases the rows of deleted
+   * snapshots from it. Returns whether a later call may merge more.
+   */
+  synchronized boolean mergeOverlays() {
+    return isBuildingOverlay || merger.mergeOverlays();
+  }
+
   /** Replaces an outdated or damaged file of the same {@code snapshotId}. */
   private synchronized Snapshot addSnapshot(Path builtFile, long snapshotId)
       throws IOException, SQLException {
@@ -220,6 +295,7 @@ public final class SnapshotStore implements AutoCloseable {
     Snapshot replaced = snapshots.put(snapshotId, snapshot);
     if (replaced != null) {
       replaced.closeEvaluator();
+      deleteUnusedBaseFiles();
     }
     return snapshot;
   }
@@ -231,8 +307,13 @@ public final class SnapshotStore implements AutoCloseable {
       snapshot.closeEvaluator();
     }
     Files.deleteIfExists(resolveFile(snapshotId, DIFF_SUFFIX));
-    Files.deleteIfExists(resolveFile(snapshotId, SNAPSHOT_SUFFIX));
+    Path file = resolveFile(snapshotId, SNAPSHOT_SUFFIX);
+    if (Files.deleteIfExists(file)) {
+      merger.addDeletedFile(file);
+    }
+    Files.deleteIfExists(PageFile.resolveBase(file));
     snapshots.remove(snapshotId);
+    var _ = mergeOverlays();
   }
 
   @Override
@@ -246,13 +327,16 @@ public final class SnapshotStore implements AutoCloseable {
 
   private void openSavedSnapshot(Path file) throws IOException {
     try {
-      long snapshotId =
-          HexFormat.fromHexDigitsToLong(
-              String.valueOf(file.getFileName()).replace(SNAPSHOT_SUFFIX, ""));
+      long snapshotId = parseId(file);
       snapshots.put(snapshotId, new Snapshot(file, snapshotId, counters));
     } catch (SQLException | PeerQueryException e) {
       LOGGER.warn("Ignoring the snapshot file {}, which can be deleted: {}", file, e.getMessage());
     }
+  }
+
+  private static long parseId(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return HexFormat.fromHexDigitsToLong(name, 0, name.indexOf('.'));
   }
 
   private Path resolveFile(long snapshotId, String suffix) {
@@ -265,7 +349,7 @@ public final class SnapshotStore implements AutoCloseable {
     syncFile(directory);
   }
 
-  private static void syncFile(Path file) throws IOException {
+  static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
     }

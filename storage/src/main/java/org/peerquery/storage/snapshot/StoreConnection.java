@@ -11,6 +11,7 @@ import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.sqlite.ChecksumVfs;
+import org.peerquery.storage.connector.sqlite.OverlayWriter;
 import org.peerquery.storage.connector.sqlite.SqliteStatement;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.wire.Messages;
@@ -66,7 +67,16 @@ final class StoreConnection implements AutoCloseable {
 
   /** Begins a transaction without a journal: after a failure the caller deletes {@code file}. */
   static StoreConnection openForWriting(Path file) throws SQLException {
-    StoreConnection opened = new StoreConnection("file:" + file.toUri().getRawPath(), true);
+    return beginTransaction("file:" + file.toUri().getRawPath());
+  }
+
+  /** Like {@link #openForWriting(Path)}, for the {@code file} of {@code overlay}. */
+  static StoreConnection openForWriting(Path file, OverlayWriter overlay) throws SQLException {
+    return ChecksumVfs.openForWriting(file, overlay, StoreConnection::beginTransaction);
+  }
+
+  private static StoreConnection beginTransaction(String uri) throws SQLException {
+    StoreConnection opened = new StoreConnection(uri, true);
     try {
       for (String sql :
           List.of(

@@ -28,7 +28,7 @@ final class StoreSchema {
   static final int FORMAT_VERSION = 1;
 
   /** See {@code SnapshotMetadata.file_revision}. */
-  static final int FILE_REVISION = 1;
+  static final int FILE_REVISION = 2;
 
   /** The index of a long text column holds this many bytes of each value. */
   static final int INDEXED_PREFIX_BYTES = 48;

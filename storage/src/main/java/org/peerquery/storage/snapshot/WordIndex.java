@@ -186,7 +186,7 @@ final class WordIndex {
         DELETE FROM %2$s WHERE word IN (SELECT word FROM temp.deleted_words
         WHERE NOT EXISTS (SELECT 1 FROM %1$s WHERE %1$s MATCH '"' || word || '"'))"""
             .formatted(postings, vocabulary));
-    if (connection.queryNumber("SELECT changes()") > 0) {
+    if (connection.queryNumber("SELECT changes()") > 0 && !replaceSeparators()) {
       rewriteSegments();
     }
     connection.executeSql("DROP TABLE temp.deleted_words");
@@ -194,8 +194,42 @@ final class WordIndex {
 
   /**
    * FTS5's {@code secure-delete} leaves the separator keys of a segment, each a prefix of the word
-   * that began a leaf page. A merge writes new ones. It skips a single segment, so a temporary
-   * document without a word adds a second.
+   * that began a leaf page. This replaces a key that begins no remaining word by the next word,
+   * which separates the same pages. Returns false if that word belongs to a later page.
+   *
+   * <p>See https://sqlite.org/fts5.html#segment_b_tree_format. A key starts with the byte {@code
+   * 0}.
+   */
+  private boolean replaceSeparators() throws SQLException {
+    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('flush')".formatted(postings));
+    connection.executeSql(
+        """
+        CREATE TEMP TABLE separators AS
+        SELECT segid, term, next_term,
+          (SELECT min(term) FROM %1$s_idx WHERE segid = k.segid AND term > k.term) AS limit_term
+        FROM (SELECT segid, term, (SELECT CAST('0' || min(word) AS BLOB) FROM %2$s
+            WHERE word >= CAST(substr(term, 2) AS TEXT)) AS next_term
+          FROM %1$s_idx WHERE length(term) > 0) k
+        WHERE next_term IS NULL OR substr(next_term, 1, length(term)) <> term"""
+            .formatted(postings, vocabulary));
+    boolean isPossible =
+        connection.queryNumber(
+                "SELECT count(*) FROM temp.separators WHERE next_term IS NULL OR next_term >= limit_term")
+            == 0;
+    if (isPossible) {
+      connection.executeSql(
+          """
+          UPDATE %s_idx AS k SET term = s.next_term FROM temp.separators s
+          WHERE k.segid = s.segid AND k.term = s.term"""
+              .formatted(postings));
+    }
+    connection.executeSql("DROP TABLE temp.separators");
+    return isPossible;
+  }
+
+  /**
+   * A merge writes new separator keys. It skips a single segment, so a temporary document without a
+   * word adds a second.
    */
   private void rewriteSegments() throws SQLException {
     String document = columnTags.getFirst();

@@ -275,7 +275,7 @@ class SnapshotEvaluationTest {
           StoreSchema.createSchema(snapshot.getLayout(), snapshot.getMetadata())
               .tables()
               .getFirst();
-      try (StoreConnection connection = StoreConnection.openForReading(snapshot.getFile())) {
+      try (StoreConnection connection = snapshot.openConnection()) {
         for (int column = 0; column < domainsByColumn.size(); column++) {
           for (Domain domain : domainsByColumn.get(column)) {
             Probe probe =

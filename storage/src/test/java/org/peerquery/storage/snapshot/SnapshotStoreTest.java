@@ -292,7 +292,7 @@ class SnapshotStoreTest {
       store.deleteSnapshot(previous.getId());
       assertThat(findMarkers().stream().filter(withdrawn::contains)).isEmpty();
     }
-    try (StoreConnection connection = StoreConnection.openForReading(snapshot.getFile())) {
+    try (StoreConnection connection = snapshot.openConnection()) {
       assertThat(
               connection.queryNumber(
                   "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'"))

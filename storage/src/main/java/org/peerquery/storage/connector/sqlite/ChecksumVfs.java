@@ -1,9 +1,11 @@
 package org.peerquery.storage.connector.sqlite;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.peerquery.storage.connector.sqlite.PageChecksums.PAGE_BYTES;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -12,17 +14,22 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.core.Codes;
 import org.sqlite.core.NativeDB;
 import org.sqlite.jdbc4.JDBC4Connection;
 
 /**
- * An SQLite VFS that wraps the default one, and fails each read of a page that differs from its
- * {@link PageChecksums checksum}. The offsets are those of https://sqlite.org/c3ref/vfs.html and
+ * An SQLite VFS that wraps the default one, and reads the pages of a database from a {@link
+ * PageSource}, which verifies them. The offsets are those of https://sqlite.org/c3ref/vfs.html and
  * https://sqlite.org/c3ref/io_methods.html with 64-bit pointers.
  *
  * <p>The driver's library does not export {@code sqlite3_vfs_register}, so this links itself into
@@ -45,16 +52,30 @@ public final class ChecksumVfs {
 
   // The fields of sqlite3_io_methods, version 1, which has no memory mapping to bypass xRead.
   private static final int METHODS_VERSION = 1;
+  private static final int METHODS_CLOSE_OFFSET = 8;
   private static final int METHODS_READ_OFFSET = 16;
-  private static final int METHODS_FILE_SIZE_OFFSET = 48;
+  private static final int METHODS_WRITE_OFFSET = 24;
   private static final int METHODS_BYTES = 104;
 
-  // The state that follows the default VFS's sqlite3_file. It begins with a copy of the methods.
-  private static final int STATE_READ_OFFSET = METHODS_BYTES;
-  private static final int STATE_BYTE_COUNT_OFFSET = STATE_READ_OFFSET + Long.BYTES;
-  private static final int STATE_CHECKSUM_OFFSET = STATE_BYTE_COUNT_OFFSET + Long.BYTES;
-  private static final int STATE_PAGE_OFFSET = STATE_CHECKSUM_OFFSET + Long.BYTES;
-  private static final int STATE_BYTES = STATE_PAGE_OFFSET + PAGE_BYTES;
+  // The state that follows the default VFS's sqlite3_file: a copy of the methods, and their
+  // address.
+  private static final int STATE_WRAPPED_OFFSET = METHODS_BYTES;
+  private static final int STATE_BYTES = STATE_WRAPPED_OFFSET + Long.BYTES;
+
+  /** Opens a connection on the URI that it gets. */
+  public interface Opener<T> {
+    T openConnection(String uri) throws SQLException;
+  }
+
+  /** {@code page} is the buffer of a read. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record OpenFile(PageSource pages, byte[] page) {}
+
+  /** By the address of their sqlite3_file. */
+  private static final Map<Long, OpenFile> OPEN_FILES = new ConcurrentHashMap<>();
+
+  /** Set while {@link #openForWriting} runs. */
+  private static final ScopedValue<OverlayWriter> OPENING_WRITER = ScopedValue.newInstance();
 
   /** Indexed by absolute address. */
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -70,15 +91,28 @@ public final class ChecksumVfs {
   private static volatile long defaultVfs;
 
   private static volatile long readUpcall;
+  private static volatile long writeUpcall;
+  private static volatile long closeUpcall;
 
   private ChecksumVfs() {}
 
-  /** Returns the URI that opens the immutable {@code file}, which must have a trailer. */
+  /** Returns the URI that opens the immutable {@code file}, which must be a {@link PageFile}. */
   public static String formatUri(Path file) throws SQLException {
+    return formatWritableUri(file) + "&immutable=1";
+  }
+
+  /** Opens {@code file} for {@code writer}, which must stay open as long as the connection. */
+  public static <T> T openForWriting(Path file, OverlayWriter writer, Opener<T> opener)
+      throws SQLException {
+    String uri = formatWritableUri(file);
+    return ScopedValue.where(OPENING_WRITER, writer).call(() -> opener.openConnection(uri));
+  }
+
+  private static String formatWritableUri(Path file) throws SQLException {
     if (defaultVfs == 0) {
       registerVfs();
     }
-    return "file:" + file.toUri().getRawPath() + "?immutable=1&vfs=" + NAME;
+    return "file:" + file.toUri().getRawPath() + "?vfs=" + NAME;
   }
 
   private static synchronized void registerVfs() throws SQLException {
@@ -95,10 +129,11 @@ public final class ChecksumVfs {
         throw new SQLException(
             "expected the SQLite VFS '" + DEFAULT_NAME + "' of version " + VFS_VERSION);
       }
-      readUpcall =
-          createUpcall(
-              "readVerified",
-              FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG));
+      FunctionDescriptor transfer =
+          FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG);
+      readUpcall = createUpcall("readVerified", transfer);
+      writeUpcall = createUpcall("writePage", transfer);
+      closeUpcall = createUpcall("closeFile", FunctionDescriptor.of(JAVA_INT, JAVA_LONG));
       MemorySegment vfs =
           Arena.global()
               .allocate(VFS_BYTES, Long.BYTES)
@@ -137,15 +172,22 @@ public final class ChecksumVfs {
       if (status != Codes.SQLITE_OK || (flags & SQLITE_OPEN_MAIN_DB) == 0) {
         return status;
       }
+      PageSource pages =
+          OPENING_WRITER.isBound() ? OPENING_WRITER.get() : PageFile.openFile(readPath(path));
+      OPEN_FILES.put(file, new OpenFile(pages, new byte[PAGE_BYTES]));
       long methods = readLong(file);
       long state = file + getFileStructBytes(wrapped);
       MemorySegment.copy(MEMORY, methods, MEMORY, state, METHODS_BYTES);
       MEMORY.set(JAVA_INT, state, METHODS_VERSION);
+      MEMORY.set(JAVA_LONG, state + METHODS_CLOSE_OFFSET, closeUpcall);
       MEMORY.set(JAVA_LONG, state + METHODS_READ_OFFSET, readUpcall);
-      MEMORY.set(JAVA_LONG, state + STATE_READ_OFFSET, readLong(methods + METHODS_READ_OFFSET));
+      MEMORY.set(JAVA_LONG, state + METHODS_WRITE_OFFSET, writeUpcall);
+      MEMORY.set(JAVA_LONG, state + STATE_WRAPPED_OFFSET, methods);
       MEMORY.set(JAVA_LONG, file, state);
-      return callMethod(
-          methods + METHODS_FILE_SIZE_OFFSET, file, state + STATE_BYTE_COUNT_OFFSET, 0, 0, 0);
+      return Codes.SQLITE_OK;
+    } catch (IOException e) {
+      // SQLite closes the wrapped file.
+      return Codes.SQLITE_CANTOPEN;
     } catch (Throwable e) {
       return SQLITE_IOERR_NOMEM;
     }
@@ -155,28 +197,71 @@ public final class ChecksumVfs {
   @SuppressWarnings("UnusedMethod") // Called by SQLite.
   private static int readVerified(long file, long buffer, int length, long offset) {
     try {
-      long state = readLong(file);
-      long pageCount = PageChecksums.countPages(readLong(state + STATE_BYTE_COUNT_OFFSET));
-      long pageIndex = offset / PAGE_BYTES;
-      if (pageIndex >= pageCount || offset % PAGE_BYTES + length > PAGE_BYTES) {
+      OpenFile open = Objects.requireNonNull(OPEN_FILES.get(file));
+      int pageOffset = (int) (offset % PAGE_BYTES);
+      if (pageOffset + length > PAGE_BYTES) {
         return SQLITE_IOERR_DATA;
       }
-      long read = state + STATE_READ_OFFSET;
-      long page = state + STATE_PAGE_OFFSET;
-      long checksum = state + STATE_CHECKSUM_OFFSET;
-      long checksumOffset = PageChecksums.locateChecksum(pageIndex, pageCount);
-      // SQLite would take a short read for zeros, so no status is passed on.
-      if (callMethod(read, file, page, PAGE_BYTES, pageIndex * PAGE_BYTES, 0) != Codes.SQLITE_OK
-          || callMethod(read, file, checksum, Integer.BYTES, checksumOffset, 0) != Codes.SQLITE_OK
-          || PageChecksums.computeChecksum(MEMORY.asSlice(page, PAGE_BYTES).asByteBuffer())
-              != MEMORY.asSlice(checksum, Integer.BYTES).asByteBuffer().getInt()) {
-        return SQLITE_IOERR_DATA;
-      }
-      MemorySegment.copy(MEMORY, page + offset % PAGE_BYTES, MEMORY, buffer, length);
+      open.pages.readPage(Math.toIntExact(offset / PAGE_BYTES), open.page);
+      MemorySegment.copy(open.page, pageOffset, MEMORY, JAVA_BYTE, buffer, length);
       return Codes.SQLITE_OK;
+    } catch (IOException e) {
+      // SQLite would take a short read for zeros, so no other status is passed on.
+      return SQLITE_IOERR_DATA;
     } catch (Throwable e) {
       return SQLITE_IOERR_NOMEM;
     }
+  }
+
+  /** Implements {@code xWrite}. SQLite writes whole pages. */
+  @SuppressWarnings("UnusedMethod") // Called by SQLite.
+  private static int writePage(long file, long buffer, int length, long offset) {
+    try {
+      if (length != PAGE_BYTES
+          || offset % PAGE_BYTES != 0
+          || !(Objects.requireNonNull(OPEN_FILES.get(file)).pages
+              instanceof OverlayWriter writer)) {
+        return SQLITE_IOERR_DATA;
+      }
+      writer.addPage(Math.toIntExact(offset / PAGE_BYTES));
+      return callMethod(
+          getWrappedMethods(file) + METHODS_WRITE_OFFSET, file, buffer, length, offset, 0);
+    } catch (Throwable e) {
+      return SQLITE_IOERR_NOMEM;
+    }
+  }
+
+  /** Implements {@code xClose}. */
+  @SuppressWarnings("UnusedMethod") // Called by SQLite.
+  private static int closeFile(long file) {
+    try {
+      OpenFile open = OPEN_FILES.remove(file);
+      int status = callMethod(getWrappedMethods(file) + METHODS_CLOSE_OFFSET, file, 0, 0, 0, 0);
+      if (open != null && open.pages instanceof PageFile pages) {
+        pages.close();
+      }
+      return status;
+    } catch (Throwable e) {
+      return SQLITE_IOERR_NOMEM;
+    }
+  }
+
+  /** Takes the bytes as they are, whatever the encoding of the locale. */
+  private static Path readPath(long address) {
+    StringBuilder uri = new StringBuilder("file://");
+    for (long next = address; MEMORY.get(JAVA_BYTE, next) != 0; next++) {
+      byte each = MEMORY.get(JAVA_BYTE, next);
+      if (each == '/') {
+        uri.append('/');
+      } else {
+        uri.append('%').append(HexFormat.of().toHexDigits(each));
+      }
+    }
+    return Path.of(URI.create(uri.toString()));
+  }
+
+  private static long getWrappedMethods(long file) {
+    return readLong(readLong(file) + STATE_WRAPPED_OFFSET);
   }
 
   /** Calls the function whose pointer is stored at the address {@code field}. */

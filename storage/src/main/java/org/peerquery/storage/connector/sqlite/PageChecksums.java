@@ -3,16 +3,14 @@ package org.peerquery.storage.connector.sqlite;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
 /**
  * The trailer after the last page of an immutable SQLite file, which SQLite ignores: the big-endian
- * CRC-32C of each page, and then an id of the content. {@link ChecksumVfs} verifies reads with it.
+ * CRC-32C of each page, and then an id of the content. {@link PageFile} verifies reads with it.
  */
 public final class PageChecksums {
   public static final int PAGE_BYTES = 4096;
@@ -25,15 +23,6 @@ public final class PageChecksums {
   /** Returns the number of pages in a file of {@code byteCount} bytes that has a trailer. */
   public static long countPages(long byteCount) {
     return (byteCount - Long.BYTES) / (PAGE_BYTES + Integer.BYTES);
-  }
-
-  /** Returns whether {@code file} ends with the complete trailer for {@code contentId}. */
-  public static boolean hasTrailer(Path file, long contentId) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      long byteCount = channel.size();
-      return byteCount > PAGE_BYTES
-          && readBytes(channel, byteCount - Long.BYTES, Long.BYTES).getLong() == contentId;
-    }
   }
 
   /** Replaces all after the last page. A crash leaves a complete trailer, or one without the id. */
@@ -52,37 +41,11 @@ public final class PageChecksums {
   }
 
   /** Truncates {@code file} to the page count in its header. */
-  public static void removeTrailer(Path file) throws IOException {
+  private static void removeTrailer(Path file) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       int pageCount = readBytes(channel, PAGE_COUNT_OFFSET, Integer.BYTES).getInt();
       channel.truncate(Integer.toUnsignedLong(pageCount) * PAGE_BYTES);
-    }
-  }
-
-  /**
-   * Returns false if {@code file} is missing, has an unreadable block or differs from its trailer.
-   * A failure to open it is thrown, since that can be transient.
-   */
-  public static boolean verifyPages(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      try {
-        long pageCount = countPages(channel.size());
-        for (long pageIndex = 0; pageIndex < pageCount; pageIndex += PAGES_PER_READ) {
-          ByteBuffer actual = computeChecksums(channel, pageIndex, pageCount);
-          if (!actual.equals(
-              readBytes(channel, locateChecksum(pageIndex, pageCount), actual.remaining()))) {
-            return false;
-          }
-        }
-        return pageCount > 0;
-      } catch (ClosedByInterruptException e) {
-        throw e;
-      } catch (IOException unreadableBlock) {
-        return false;
-      }
-    } catch (NoSuchFileException e) {
-      return false;
     }
   }
 
