@@ -29,8 +29,7 @@ import org.peerquery.transport.NettyTransport;
  * <p>It asks for a live member's summary again once the subqueries that it has sent that member
  * have cost more than the last fetch, and waits longer after each fetch that brings nothing new. So
  * it notices new filters, and a member that commits all the time costs little more than one without
- * a summary. A snapshot has a filter of every column, of which it holds the small and the needed
- * ones.
+ * a summary. Of the filters that a member offers, it holds the small and the needed ones.
  */
 final class SummaryStore {
   /** Numbers of subqueries between two fetches. */
@@ -235,7 +234,7 @@ final class SummaryStore {
     SummaryFetch fetch = new SummaryFetch(transport, router, request.build());
     var _ =
         fetch
-            .fetchSummary(outline -> createTransfer(entry, outline, manifest == null))
+            .fetchSummary(outline -> createTransfer(entry, outline))
             .thenAccept(
                 summary -> {
                   counters.summaryBytes.add(fetch.getReceivedBytes());
@@ -264,8 +263,7 @@ final class SummaryStore {
   }
 
   /** Takes the needed filters first, and small ones before large ones, as long as they fit. */
-  private SummaryTransfer createTransfer(
-      Entry entry, SummaryProto.Outline outline, boolean isLive) {
+  private SummaryTransfer createTransfer(Entry entry, SummaryProto.Outline outline) {
     Set<Long> neededKeys = Set.copyOf(entry.neededKeys);
     List<SummaryProto.Outline.Filter> filters = new ArrayList<>(outline.getFiltersList());
     filters.sort(
@@ -278,8 +276,7 @@ final class SummaryStore {
     Set<Long> omittedKeys = new HashSet<>();
     for (SummaryProto.Outline.Filter filter : filters) {
       long byteCount = Integer.toUnsignedLong(filter.getWordCount()) * Long.BYTES;
-      // A live member builds only the filters that queries have needed.
-      boolean isNeeded = isLive || neededKeys.contains(filter.getKey());
+      boolean isNeeded = neededKeys.contains(filter.getKey());
       if (byteCount <= freeBytes && (isNeeded || byteCount <= freeSpeculativeBytes)) {
         selected.addFilters(filter);
         freeBytes -= byteCount;

@@ -149,6 +149,13 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     batchQueue.pollDatabase();
   }
 
+  /** See {@link VersionedCache#startFirstScan}. Call it after the warm-up. */
+  public void startFirstScan() {
+    if (cache != null) {
+      cache.startFirstScan();
+    }
+  }
+
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     counters.addCount(Counter.SUBQUERIES, tasks.size());

@@ -2,17 +2,20 @@ package org.peerquery.storage.summary;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.record.TableChanges;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch.Version;
@@ -38,6 +41,7 @@ final class ChangeScanner {
   private static final long WRITER_TIMEOUT_MILLIS = 300;
   private static final long LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_BASE_COUNT = 4;
+  private static final int MAX_FIRST_FILTER_COUNT = 24;
 
   /** Names the receiver of the missing filters of each version. */
   interface ListenerFactory {
@@ -115,7 +119,8 @@ final class ChangeScanner {
     DatabaseDigest base =
         digest != null
                 && digestSummaryId == previous.summary().getId()
-                && digest.getSchema().equals(schema)
+                && digest.getSchema().fingerprint() == schema.fingerprint()
+                && digest.getSchema().tables().equals(schema.tables())
             ? digest
             : null;
     DatabaseDigest scanned = base != null ? base : new DatabaseDigest(schema, MAX_DIGEST_BYTES);
@@ -123,15 +128,18 @@ final class ChangeScanner {
     Map<Integer, TableChanges> scannedChanges = scanned.scanChanges(session, budget);
     Map<Integer, TableChanges> changes = base == null ? null : scannedChanges;
 
-    Map<Long, BloomFilter> previousFilters = new HashMap<>();
-    if (previous.schema().fingerprint() == schema.fingerprint()) {
-      previous.summary().visitFilters(previousFilters::put);
-    }
     DataSummary summary =
         DataSummary.createEmpty(version.stateId(), schema, listenerFactory.createListener(version));
-    for (Map.Entry<Long, BloomFilter> entry : previousFilters.entrySet()) {
-      long key = entry.getKey();
-      BloomFilter filter = changes == null ? null : extendFilter(key, entry.getValue(), changes);
+    boolean isSameState = summary.getId() == previous.summary().getId();
+    Set<Long> keys = base == null ? listIndexedColumns(schema) : new HashSet<>();
+    if (previous.schema().fingerprint() == schema.fingerprint()) {
+      previous.summary().visitFilters((key, _) -> keys.add(key));
+    }
+    for (long key : keys) {
+      BloomFilter filter = previous.summary().findFilter(key);
+      if (filter != null && !isSameState) {
+        filter = changes == null ? null : extendFilter(key, filter, changes);
+      }
       if (filter == null) {
         filter = FilterBuilder.buildFilter(catalog, session, version, schema, key, budget);
       }
@@ -148,6 +156,22 @@ final class ChangeScanner {
         schema,
         summary,
         changes == null ? null : describeChange(previous, summary.getId(), changes));
+  }
+
+  /** Returns the keys of the first columns that have an index and are not local. */
+  private static Set<Long> listIndexedColumns(Schema schema) {
+    Set<Long> keys = new HashSet<>();
+    for (PublishedTable table : schema.tables()) {
+      List<Column> columns = schema.layout().tables().get(table.index()).columns();
+      for (int column = 0;
+          column < columns.size() && keys.size() < MAX_FIRST_FILTER_COUNT;
+          column++) {
+        if (table.columns().get(column).stored().indexed() && !columns.get(column).local()) {
+          keys.add(DataSummary.createKey(table.index(), column));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns null if the filter would be too full. */

@@ -26,8 +26,10 @@ import org.peerquery.storage.scheduler.Threads;
  * that was read into the contents, and no commit can be missed.
  */
 public final class VersionedCache {
-  /** A large live database rebuilds its filters after each commit, and so has few. */
-  private static final int MAX_FILTER_COUNT = 24;
+  /** A live database holds its filters in the heap. */
+  private static final int MAX_FILTER_COUNT = 48;
+
+  private static final long MAX_FILTER_BYTES = 24 << 20;
 
   /**
    * What is known about one version of the database.
@@ -84,6 +86,17 @@ public final class VersionedCache {
     }
   }
 
+  /**
+   * Starts the scan that the first commit is compared with. It also builds the likeliest filters,
+   * without which a cold member would get every query of the network.
+   */
+  public void startFirstScan() {
+    Contents contents = findContents();
+    if (contents != null) {
+      startScan(contents);
+    }
+  }
+
   /** Returns contents that are yet to be confirmed, or null. */
   public @Nullable Contents findContents() {
     Contents contents = current;
@@ -120,7 +133,8 @@ public final class VersionedCache {
           listener.accept(latest == null ? null : latest.change);
         };
     synchronized (this) {
-      if (scanThread != null) {
+      // During the first scan, the filters of the summary file are of use already.
+      if (scanThread != null && (current == null || current.summary.getFilterCount() == 0)) {
         scanWaiters.add(waiter);
         return;
       }
@@ -143,7 +157,9 @@ public final class VersionedCache {
 
   private void recordLookup(Version version, long key) {
     Contents contents = current;
-    if (contents != null && contents.summary.getFilterCount() < MAX_FILTER_COUNT) {
+    if (contents != null
+        && contents.summary.getFilterCount() < MAX_FILTER_COUNT
+        && contents.summary.getByteCount() < MAX_FILTER_BYTES) {
       builder.recordLookup(version, key);
     }
   }
@@ -154,23 +170,27 @@ public final class VersionedCache {
       return;
     }
     current = null;
-    if (!isClosed && scanner.mayScan()) {
+    startScan(stale);
+  }
+
+  private synchronized void startScan(Contents previous) {
+    if (!isClosed && scanThread == null && scanner.mayScan()) {
       Thread thread =
           DaemonThreads.createReplaceableBuilder()
               .name("change-scan")
-              .unstarted(() -> runScan(stale));
+              .unstarted(() -> runScan(previous));
       scanThread = DaemonThreads.tryStartThread(thread) ? thread : null;
     }
   }
 
-  private void runScan(Contents stale) {
+  private void runScan(Contents previous) {
     Contents scanned = null;
     try {
-      scanned = scanner.scanDatabase(stale);
+      scanned = scanner.scanDatabase(previous);
     } finally {
       List<Runnable> waiters;
       synchronized (this) {
-        current = scanned;
+        current = scanned != null ? scanned : current;
         scanThread = null;
         waiters = List.copyOf(scanWaiters);
         scanWaiters.clear();

@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +145,28 @@ class VersionedCacheTest {
     evaluator = new DatabaseEvaluator(catalog, summaryFile, new EvaluatorCounters());
     evaluator.runWarmUp();
     waitUntil("the file has a stable version", () -> findSummary(evaluator) != null);
+  }
+
+  @Test
+  void firstScanBuildsTheFiltersOfIndexesAndLetsTheFirstCommitBeCompared() throws Exception {
+    SqliteFixture.executeSql(directory, "CREATE INDEX person_alias ON person (alias)");
+    restartEvaluator("tables: all");
+    evaluator.startFirstScan();
+    waitUntil(
+        "the scan has ended", () -> evaluator.getCounters().getTotal(Counter.CHANGE_SCANS) > 0);
+    DataSummary first = findSummary(evaluator);
+    assertThat(first.hasFilter(0, 1)).isTrue();
+
+    SqliteFixture.executeSql(directory, "INSERT INTO person (name) VALUES ('Herder')");
+    CompletableFuture<StateChange> change = new CompletableFuture<>();
+    evaluator.awaitChange(change::complete);
+
+    assertThat(change.join().connectsSummaries(first.getId(), findSummary(evaluator).getId()))
+        .isTrue();
+    assertThat(change.join().changesByTable().get(0).insertedRows())
+        .hasToString("[[Herder, null]]");
+    assertThat(findSummary(evaluator).hasFilter(0, 1)).isTrue();
+    assertThat(formatRows(findName("Herder"))).containsExactly("[Herder]");
   }
 
   @Test
