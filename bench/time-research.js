@@ -1,11 +1,11 @@
 /**
- * Times a researcher's work at a running peer through HTTP, psql and the web console, for
+ * Times a researcher's work at a running peer through HTTP, psql, the command line and the console, for
  * time-features, and prints a Markdown table. It uses the peer's first saved search that has
  * `counts` and one parameter. A partial answer fails its cell, and makes the exit status 1.
  * Usage: time-research.js RUN_COUNT NAME
  */
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { deriveQueries } from "../server/src/main/resources/console/counted-search.js";
 import { launchBrowser, signIn } from "../server/src/test/console/browser.js";
 import { openView, timeClick, timeDownload, timeQuery } from "./console-actions.js";
@@ -75,6 +75,15 @@ function timePsql(...queries) {
   ].reduce((sum, match) => sum + Number(match[1]), 0);
 }
 
+/** @param {"query" | "export"} command @param {Query} query */
+function timeCommand(command, { sql, params }) {
+  const launcher = process.env.LAUNCHER ?? `${import.meta.dirname}/../bin/peerquery`;
+  const options = [`--timeout-ms=${TIMEOUT_MILLIS}`, `--params=${JSON.stringify(params)}`];
+  return timeCall(() =>
+    execFileSync(launcher, [command, ...options, sql], { stdio: ["ignore", "ignore", "pipe"] }),
+  );
+}
+
 /** @param {Query} query */
 function inlineParameters({ sql, params }) {
   let index = 0;
@@ -97,11 +106,12 @@ async function formatTimes(action) {
   }
 }
 
-/** @param {string} label @param {{http?: () => Promise<unknown>, psql?: Action, page?: Action}} actions */
-async function printRow(label, { http, psql, page }) {
+/** @param {string} label @param {{http?: () => Promise<unknown>, psql?: Action, command?: Action, page?: Action}} actions */
+async function printRow(label, { http, psql, command, page }) {
   const cells = [
     await formatTimes(http && (() => timeCall(http))),
     await formatTimes(psql),
+    await formatTimes(command),
     await formatTimes(page),
   ];
   console.log(`| ${label} | ${cells.join(" | ")} |`);
@@ -124,6 +134,7 @@ function printQueryRow(label, query) {
   return printRow(label, {
     http: () => runQuery(query),
     psql: () => timePsql(query),
+    command: () => timeCommand("query", query),
     page: async () => {
       await page.goto(String(url));
       return timeQuery(page, inlineParameters(query));
@@ -140,6 +151,20 @@ function printSearchRow(label, filters, pageAction) {
     http: () => Promise.all(queries.map(runQuery)),
     psql: () => timePsql(...queries),
     page: pageAction,
+  });
+}
+
+/** @param {string} label @param {string} text */
+async function printSearchBoxRows(label, text) {
+  const path = `/v1/search-box?${new URLSearchParams({ text })}`;
+  await printQueryRow(`SEARCH by relevance, ${label}`, (await sendRequest(path)).queries.rows);
+  await printRow(`Search box, ${label}`, {
+    http: async () => Promise.all(Object.values((await sendRequest(path)).queries).map(runQuery)),
+    page: async () => {
+      await page.goto(String(url));
+      await page.locator(".fields input").fill(text);
+      return timeClick(page, "Search", ".banner.complete");
+    },
   });
 }
 
@@ -189,8 +214,15 @@ try {
   console.log(
     "Milliseconds of the first run; median (range) of the others. Only HTTP's first run plans the query.\n",
   );
-  console.log("| Task | HTTP | psql | Console |\n| --- | --- | --- | --- |");
+  console.log("| Task | HTTP | psql | Command | Console |\n| --- | --- | --- | --- | --- |");
+  const surname = name.split(/[ ,]/)[0];
+  await printSearchBoxRows("words", name);
+  await printSearchBoxRows("exclusion", `${surname} -johann`);
+  await printSearchBoxRows("near spelling", `${surname}~`);
   await printQueryRow("Word search, with record links", rows);
+  await printRow("Export of that search", {
+    command: () => timeCommand("export", { ...rows, sql: rows.sql.replace(/\bLIMIT \d+$/i, "") }),
+  });
   const date = /^YEAR\((.*)\)$/i.exec(counts.year ?? "")?.[1];
   if (date) {
     const sql = rows.sql.replace("\nWHERE ", `\nWHERE OVERLAPS(${date}, '1750/1799-06') AND `);

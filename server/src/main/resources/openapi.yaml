@@ -422,6 +422,7 @@ paths:
         - {name: year, in: query, schema: {type: integer}}
         - {name: archive, in: query, description: A member's name., schema: {type: string}}
         - {name: kind, in: query, schema: {type: string}}
+        - {name: record, in: query, description: The record id for the query `ancestors`., schema: {type: string}}
         - {name: name, in: query, description: Spellings of a person. With `id` they replace `text`., schema: {type: array, items: {type: string}}}
         - {name: id, in: query, description: Authority ids of that person., schema: {type: array, items: {type: string}}}
       responses:
@@ -434,7 +435,7 @@ paths:
       security: []
       parameters:
         - {name: query, in: query, description: "Its name, such as `rows`.", schema: {type: string}}
-        - {name: text, in: query, description: "This and `year`, `archive`, `kind`, `name` and `id` are as for `/v1/search-box`.", schema: {type: string}}
+        - {name: text, in: query, description: "This and `year`, `archive`, `kind`, `record`, `name` and `id` are as for `/v1/search-box`.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}

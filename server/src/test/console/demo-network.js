@@ -1,9 +1,10 @@
 /** Runs `bin/peerquery demo` in a temporary directory. */
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { appendFile, mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 /** @typedef {{name: string, url: string, pid: number, query_token: string, admin_token: string}} Peer */
@@ -39,6 +40,16 @@ export class DemoNetwork {
     this.#peers = JSON.parse(
       await readFile(path.join(this.#directory, "state/cluster.json"), "utf8"),
     ).peers;
+  }
+
+  /** Restarts a peer with more lines in its peer.yaml. @param {string} name @param {string} yaml */
+  async extendSettings(name, yaml) {
+    await appendFile(path.join(this.#directory, "network/peers", name, "peer.yaml"), yaml);
+    const { pid } = this.getPeer(name);
+    process.kill(pid, "SIGKILL");
+    while ((await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")) !== "")
+      await setTimeout(50);
+    await runPeerquery("cluster", "start", name, "--state", path.join(this.#directory, "state"));
   }
 
   async stopPeers() {

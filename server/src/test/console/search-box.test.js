@@ -115,3 +115,33 @@ test("the late queries of an earlier search do not replace a newer answer", asyn
   await downloadFile(page, "JSON");
   assert.deepEqual(await readColumn(page, 1), ["On the brain"]);
 });
+
+test("a record shows its place in its fonds, on the public page too", async (context) => {
+  await demo.executeSql(
+    "vienna",
+    `CREATE TABLE unit (id INTEGER PRIMARY KEY, parent_id INTEGER, title TEXT);
+     INSERT INTO unit VALUES (3, NULL, 'Scores'), (1, 3, 'Overtures'), (2, 1, 'Egmont');`,
+  );
+  await demo.extendSettings(
+    "vienna",
+    `views: {part: 'SELECT id, parent_id, title FROM unit'}
+primary_keys: {part: id}
+hierarchies: {part: parent_id}
+search_box: {table: part, public: true}
+`,
+  );
+  const publicPage = await browser.newPage();
+  context.after(() => publicPage.close());
+  await publicPage.goto(`${demo.getPeer("vienna").url}/public`);
+  for (const page of [await openMember(context, "vienna"), publicPage]) {
+    await searchText(page, "egmont");
+    await findButton(page, "Where in its fonds?").click();
+    await page.locator(".ancestors").waitFor();
+    assert.deepEqual(await page.locator(".ancestors li").allTextContents(), [
+      "Scores",
+      "Overtures",
+      "Egmont",
+    ]);
+    await saveScreenshot(page, "ancestors");
+  }
+});

@@ -23,6 +23,8 @@ import { createStaleMarker } from "./stale-marker.js";
  * Returns an element to show above the rows, for which it may run further queries.
  * @typedef {(runQuery: (query: Query) => Promise<Answer>, onRetry: () => unknown) =>
  *   Promise<HTMLElement>} SummaryLoader
+ * @typedef {{loadSummary?: SummaryLoader,
+ *   locateRow?: (row: import("./cells.js").Cell[]) => Promise<HTMLElement>}} Extras
  */
 
 const TIMEOUT_MILLIS = 10_000;
@@ -77,8 +79,8 @@ export function createAnswerPanel(session, errorView) {
   }
 
   /** @param {Query} query @param {Link} link reproduces it, and holds the version
-   * @param {SummaryLoader} [loadSummary] */
-  async function runQuery({ sql, params }, link, loadSummary, timeoutMillis = TIMEOUT_MILLIS) {
+   * @param {Extras} [extras] */
+  async function runQuery({ sql, params }, link, extras = {}, timeoutMillis = TIMEOUT_MILLIS) {
     const query = { sql, params, version: link.version };
     clearAnswer();
     shownUrl = formatLink(link);
@@ -89,7 +91,7 @@ export function createAnswerPanel(session, errorView) {
     if (link.version !== undefined) content.append(createVersionNote(link));
     function retryQuery() {
       const isStale = isEdited;
-      runQuery(query, link, loadSummary, RETRY_TIMEOUT_MILLIS);
+      runQuery(query, link, extras, RETRY_TIMEOUT_MILLIS);
       setStale(isStale);
     }
     try {
@@ -104,11 +106,11 @@ export function createAnswerPanel(session, errorView) {
       };
       const [answer, summary = ""] = await Promise.all([
         pendingAnswer,
-        loadSummary?.(fetchMatchingAnswer, retryQuery),
+        extras.loadSummary?.(fetchMatchingAnswer, retryQuery),
       ]);
       if (signal.aborted) return;
       content.append(summary);
-      showAnswer(query, answer, link, retryQuery);
+      showAnswer(query, answer, link, retryQuery, extras);
       if (link.version === undefined) unpinnedVersion = answer.version;
       updateStaleMarker();
     } catch (error) {
@@ -119,19 +121,25 @@ export function createAnswerPanel(session, errorView) {
     }
   }
 
-  /** @param {Query} query @param {Answer} answer @param {Link} link @param {() => unknown} onRetry */
-  function showAnswer(query, answer, link, onRetry) {
+  /** @param {Query} query @param {Answer} answer @param {Link} link @param {() => unknown} onRetry
+   * @param {Extras} extras */
+  function showAnswer(query, answer, link, onRetry, { locateRow }) {
     const coverage = createCoveragePanel(session, answer);
     const { answer: shownAnswer, rowIndexes } =
       link.search === SEARCH_BOX_TITLE
         ? mergeRecords(answer)
         : { answer, rowIndexes: answer.rows.map((_, index) => [index]) };
-    const table = createResultTable(shownAnswer, coverage.selectPeers, async (shownRow) => {
-      const row = answer.rows[rowIndexes[shownAnswer.rows.indexOf(shownRow)][0]];
-      const trace = await session.client.traceRow({ ...query, version: answer.version }, row);
-      coverage.selectPaths(trace.paths);
-      return createTraceDescription(session, answer, trace);
-    });
+    const table = createResultTable(
+      shownAnswer,
+      coverage.selectPeers,
+      async (shownRow) => {
+        const row = answer.rows[rowIndexes[shownAnswer.rows.indexOf(shownRow)][0]];
+        const trace = await session.client.traceRow({ ...query, version: answer.version }, row);
+        coverage.selectPaths(trace.paths);
+        return createTraceDescription(session, answer, trace);
+      },
+      locateRow,
+    );
     const rows =
       answer.rows.length === 0 && hasZeroLimit(query)
         ? createNote("LIMIT 0 allows no row.")

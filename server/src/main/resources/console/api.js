@@ -122,7 +122,7 @@ export class ApiClient extends EventTarget {
   }
 
   /**
-   * @param {Query} query @param {number} timeoutMillis @param {AbortSignal} signal
+   * @param {Query} query @param {number} timeoutMillis @param {AbortSignal} [signal]
    * @returns {Promise<Answer>}
    */
   async runQuery(query, timeoutMillis, signal) {

@@ -12,7 +12,7 @@ export function formatLink(link) {
   return `${location.origin}${location.pathname}#${formatParameters(link)}`;
 }
 
-/** @param {Partial<Link> & {text?: string, query?: string}} values */
+/** @param {Partial<Link> & {text?: string, query?: string, record?: string}} values */
 export function formatParameters({ params = [], names = [], ids = [], ...fields }) {
   const parameters = new URLSearchParams();
   for (const [name, value] of Object.entries(fields)) {

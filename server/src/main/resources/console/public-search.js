@@ -13,6 +13,7 @@ import {
 import { formatParameters, readFilters } from "./links.js";
 import { createResultTable } from "./result-table.js";
 import {
+  createRowLocator,
   createSyntaxNote,
   loadSummary,
   mergeRecords,
@@ -74,20 +75,25 @@ function createSearchForm(search) {
 async function runSearch() {
   answerArea.replaceChildren(createNote("Asking the archives…"));
   try {
-    const [answer, ...summary] =
-      urlParameters.get("search") === SEARCH_BOX_TITLE
-        ? await runSearchBox()
-        : [await client.runPublicSearch(urlParameters)];
+    /** @type {{answer: import("./api.js").Answer, summary?: HTMLElement | string,
+     *   locateRow?: ReturnType<typeof createRowLocator>}} */
+    const {
+      answer,
+      summary = "",
+      locateRow,
+    } = urlParameters.get("search") === SEARCH_BOX_TITLE
+      ? await runSearchBox()
+      : { answer: await client.runPublicSearch(urlParameters) };
     // The paths of a peer are shown only in the console, which can read the network.
     const ignoreSelection = () => {};
     answerArea.replaceChildren(
       createStatusBanner(answer, ignoreSelection, runSearch),
-      ...summary,
+      summary,
       ...createWarningBoxes(answer.warnings),
       createElement(
         "div",
         { className: "card" },
-        createResultTable(answer, ignoreSelection).element,
+        createResultTable(answer, ignoreSelection, undefined, locateRow).element,
       ),
     );
   } catch (error) {
@@ -106,10 +112,13 @@ async function runSearchBox() {
     location.assign(
       `?${formatParameters({ search: SEARCH_BOX_TITLE, params: [text], ...filters, ...change })}`,
     );
-  return Promise.all([
-    runQuery("rows").then((answer) => mergeRecords(answer).answer),
-    client
-      .listPublicBoxQueries()
-      .then((names) => loadSummary(names, runQuery, filters, applyFilter, runSearch)),
+  const names = await client.listPublicBoxQueries();
+  const [rows, summary] = await Promise.all([
+    runQuery("rows"),
+    loadSummary(names, runQuery, filters, applyFilter, runSearch),
   ]);
+  const locateRow = createRowLocator(names, (record) =>
+    client.runPublicBoxQuery(formatParameters({ query: "ancestors", record })),
+  );
+  return { answer: mergeRecords(rows).answer, summary, locateRow };
 }

@@ -22,8 +22,9 @@ const MAX_NAMED_SOURCES = 3;
  * A last column `record_url` is not shown, but makes a link of a column `record` before it.
  * @param {import("./api.js").Answer} answer @param {(peers: string[]) => void} onSelectPeers
  * @param {(row: Cell[]) => Promise<HTMLElement>} [explainRow] answers "Why this row?"
+ * @param {(row: Cell[]) => Promise<HTMLElement>} [locateRow] answers "Where in its fonds?"
  */
-export function createResultTable(answer, onSelectPeers, explainRow) {
+export function createResultTable(answer, onSelectPeers, explainRow, locateRow) {
   const hasRecordLinks =
     answer.columns.at(-2) === "record" && answer.columns.at(-1) === "record_url";
   const columns = hasRecordLinks ? answer.columns.slice(0, -1) : answer.columns;
@@ -110,7 +111,11 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
         ),
       createElement("td", {}, createButton(label, selectRow, "link")),
     );
-    if (explainRow) row.cells[columns.length].append(createWhyButton(row, () => explainRow(cells)));
+    const lastCell = row.cells[columns.length];
+    if (locateRow)
+      lastCell.append(createDetailButton(row, "Where in its fonds?", () => locateRow(cells)));
+    if (explainRow)
+      lastCell.append(createDetailButton(row, "Why this row?", () => explainRow(cells)));
     // A narrow screen shows each cell on its own line, after this label.
     for (const [index, header] of headers.entries())
       row.cells[index].dataset.label = header.textContent;
@@ -153,16 +158,17 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
   return { element, getRowOrder: () => rowOrder };
 }
 
-/** Toggles an explanation below `row`. @param {HTMLTableRowElement} row @param {() => Promise<HTMLElement>} loadExplanation */
-function createWhyButton(row, loadExplanation) {
+/** Toggles an explanation below `row`. @param {HTMLTableRowElement} row @param {string} label
+ * @param {() => Promise<HTMLElement>} loadExplanation */
+function createDetailButton(row, label, loadExplanation) {
   const cell = createElement("td", { colSpan: row.cells.length, ariaLive: "polite" });
   const explanationRow = createElement("tr", { className: "trace" }, cell);
-  const button = createButton("Why this row?", toggleExplanation, "link why");
+  const button = createButton(label, toggleExplanation, "link why");
   button.ariaExpanded = "false";
   async function toggleExplanation() {
     button.ariaExpanded = String(!explanationRow.isConnected);
     if (explanationRow.isConnected) return explanationRow.remove();
-    cell.replaceChildren(createNote("Tracing the row…"));
+    cell.replaceChildren(createNote("Asking the archives…"));
     row.after(explanationRow);
     cell.replaceChildren(await loadExplanation().catch(createErrorBox));
   }

@@ -1,8 +1,9 @@
 /** The parts of the search box that the console and the public page share. */
 import { formatCell } from "./cells.js";
 import { createCountFailure, createCountSummary } from "./count-summary.js";
-import { createNote } from "./dom.js";
+import { createElement, createNote } from "./dom.js";
 import { createPersonPicker } from "./person-picker.js";
+import { createRecordLink } from "./result-table.js";
 
 /** @import { Answer } from "./api.js" @import { Cell } from "./cells.js" @import { Filters } from "./links.js" */
 
@@ -38,6 +39,24 @@ export async function loadSummary(queryNames, runQuery, filters, onFilter, onRet
   } catch (error) {
     return createCountFailure(NOUN, error, filters, onFilter);
   }
+}
+
+/**
+ * Returns the function that shows the records above a row, or undefined without a hierarchy.
+ * @param {string[]} queryNames @param {(record: string) => Promise<Answer>} queryAncestors
+ */
+export function createRowLocator(queryNames, queryAncestors) {
+  if (!queryNames.includes("ancestors")) return undefined;
+  /** @param {Cell[]} row */
+  return async (row) => {
+    const { rows, status } = await queryAncestors(formatCell(row[row.length - 2]));
+    if (status === "partial") return createNote("Not all archives have answered. Try again.");
+    if (rows.length === 0) return createNote("No hierarchy arrives for this record.");
+    const items = rows.map(([title, record, url]) =>
+      createElement("li", {}, createRecordLink(formatCell(title ?? record), url)),
+    );
+    return createElement("ol", { className: "ancestors" }, ...items);
+  };
 }
 
 /**

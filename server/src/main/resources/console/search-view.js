@@ -12,10 +12,18 @@ import {
 } from "./dom.js";
 import { formatLink, formatParameters, pushLink } from "./links.js";
 import { countParameters, describeSearchError } from "./parameters.js";
-import { createSyntaxNote, loadSummary, SEARCH_BOX_LABEL, SEARCH_BOX_TITLE } from "./search-box.js";
+import {
+  createRowLocator,
+  createSyntaxNote,
+  loadSummary,
+  SEARCH_BOX_LABEL,
+  SEARCH_BOX_TITLE,
+} from "./search-box.js";
 import { createStaleErrorBox } from "./stale-marker.js";
 
 /** @import { Counts, Query, SavedSearch } from "./api.js" @import { Filters, Link, View } from "./links.js" */
+
+const ANCESTOR_TIMEOUT_MILLIS = 30_000;
 
 /** The peer writes its SQL for each search. @type {SavedSearch} */
 const SEARCH_BOX = { title: SEARCH_BOX_TITLE, sql: "?", parameters: [SEARCH_BOX_LABEL] };
@@ -163,15 +171,23 @@ export function createSearchView(session, onEditAsSql) {
       });
     if (!queries || searchNumber !== searchCount) return;
     setAnsweredSql(queries.rows, link);
-    const pendingAnswer = panel.runQuery(queries.rows, link, (runQuery, onRetry) =>
-      loadSummary(
-        Object.keys(queries),
-        (name) => runQuery(queries[name]),
-        filters,
-        createFilterHandler(link),
-        onRetry,
+    const queryNames = Object.keys(queries);
+    const pendingAnswer = panel.runQuery(queries.rows, link, {
+      loadSummary: (runQuery, onRetry) =>
+        loadSummary(
+          queryNames,
+          (name) => runQuery(queries[name]),
+          filters,
+          createFilterHandler(link),
+          onRetry,
+        ),
+      locateRow: createRowLocator(queryNames, (record) =>
+        session.client.runQuery(
+          { sql: queries.ancestors.sql, params: [record], version: link.version },
+          ANCESTOR_TIMEOUT_MILLIS,
+        ),
       ),
-    );
+    });
     recordEdit();
     await pendingAnswer;
   }
@@ -182,13 +198,14 @@ export function createSearchView(session, onEditAsSql) {
     setAnsweredSql(rows, link);
     const filters = { archive: link.archive, year: byYear && link.year };
     const applyFilter = createFilterHandler(link);
-    await panel.runQuery(rows, link, (runQuery, onRetry) =>
-      Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]).then(
-        ([archive, year]) =>
-          createCountSummary(counts.noun, { archive, year }, filters, applyFilter, onRetry),
-        (error) => createCountFailure(counts.noun, error, filters, applyFilter),
-      ),
-    );
+    await panel.runQuery(rows, link, {
+      loadSummary: (runQuery, onRetry) =>
+        Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]).then(
+          ([archive, year]) =>
+            createCountSummary(counts.noun, { archive, year }, filters, applyFilter, onRetry),
+          (error) => createCountFailure(counts.noun, error, filters, applyFilter),
+        ),
+    });
   }
 
   async function loadSearches() {

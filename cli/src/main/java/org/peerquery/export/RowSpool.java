@@ -11,9 +11,12 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +34,7 @@ import org.sqlite.SQLiteConfig;
 final class RowSpool implements AutoCloseable {
   private static final int CACHE_KIBIBYTES = 32 << 10;
   private static final int BATCH_ROW_COUNT = 1000;
+  private static final int SAMPLE_ROW_COUNT = 20_000;
 
   private final Connection connection;
   private final PreparedStatement insert;
@@ -129,30 +133,73 @@ final class RowSpool implements AutoCloseable {
     }
   }
 
-  /** Deletes the rows without a known cell, and those that another row subsumes. */
+  /**
+   * Deletes the rows without a known cell, and those that another row subsumes.
+   *
+   * <p>A subsumed row shares each known cell with another row. So each pattern of NULLs is compared
+   * only among the rows that repeat a value of its most distinctive column (journal/export.md).
+   */
   void deleteSubsumedRows() throws SQLException {
     insert.executeBatch();
-    if (patternIds.size() > 1) {
-      executeSql("CREATE INDEX spool_pattern ON spool (pattern)");
+    Set<BitSet> remaining = new LinkedHashSet<>(patternIds.keySet());
+    if (remaining.remove(new BitSet())) {
+      executeSql("DELETE FROM spool WHERE pattern = " + patternIds.get(new BitSet()));
     }
-    // Subsumption is transitive, so the fuller patterns go first, and leave fewer rows to read.
-    List<BitSet> patterns = new ArrayList<>(patternIds.keySet());
-    patterns.sort((left, right) -> right.cardinality() - left.cardinality());
-    for (BitSet known : patterns) {
-      String fullerIds =
-          patterns.stream()
-              .filter(other -> !other.equals(known) && known.stream().allMatch(other::get))
-              .map(other -> String.valueOf(patternIds.get(other)))
-              .collect(Collectors.joining(", "));
-      String delete = "DELETE FROM spool WHERE pattern = " + patternIds.get(known);
-      if (known.isEmpty()) {
-        executeSql(delete);
-      } else if (!fullerIds.isEmpty()) {
+    remaining.removeIf(known -> formatFullerIds(known).isEmpty());
+    for (int column : remaining.isEmpty() ? List.<Integer>of() : listColumnsByDistinctCount()) {
+      List<BitSet> patterns = remaining.stream().filter(known -> known.get(column)).toList();
+      if (patterns.isEmpty()) {
+        continue;
+      }
+      executeSql(
+          """
+          CREATE TABLE repeated AS SELECT rowid AS id, * FROM spool
+          WHERE c%1$s IN (SELECT c%1$s FROM spool GROUP BY 1 HAVING COUNT(*) > 1)"""
+              .formatted(column));
+      executeSql("CREATE INDEX repeated_pattern ON repeated (pattern)");
+      for (BitSet known : patterns) {
         executeSql(
-            "%1$s AND (%2$s) IN (SELECT %2$s FROM spool WHERE pattern IN (%3$s))"
-                .formatted(delete, formatColumns(known), fullerIds));
+            """
+            DELETE FROM spool WHERE rowid IN (SELECT id FROM repeated WHERE pattern = %1$s AND (%2$s) IN (
+              SELECT %2$s FROM repeated WHERE pattern IN (%3$s)
+              AND +c%4$s IN (SELECT c%4$s FROM repeated WHERE pattern = %1$s)))"""
+                .formatted(
+                    patternIds.get(known), formatColumns(known), formatFullerIds(known), column));
+        remaining.remove(known);
+      }
+      executeSql("DROP TABLE repeated");
+    }
+  }
+
+  /** Lists the ids of the patterns that know more columns than {@code known}. */
+  private String formatFullerIds(BitSet known) {
+    return patternIds.keySet().stream()
+        .filter(other -> !other.equals(known) && known.stream().allMatch(other::get))
+        .map(other -> String.valueOf(patternIds.get(other)))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Lists the columns, the one with the most distinct values in a sample first. */
+  private List<Integer> listColumnsByDistinctCount() throws SQLException {
+    String counts =
+        IntStream.range(0, columnCount)
+            .mapToObj(column -> "COUNT(DISTINCT c" + column + ")")
+            .collect(Collectors.joining(", "));
+    long interval = 1 + addedCount / SAMPLE_ROW_COUNT;
+    long[] distinctCounts = new long[columnCount];
+    try (Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT " + counts + " FROM spool WHERE rowid % " + interval + " = 0")) {
+      result.next();
+      for (int column = 0; column < columnCount; column++) {
+        distinctCounts[column] = result.getLong(column + 1);
       }
     }
+    return IntStream.range(0, columnCount)
+        .boxed()
+        .sorted(Comparator.comparingLong(column -> -distinctCounts[column]))
+        .toList();
   }
 
   /** Visits the distinct rows by {@code order}, and then by all columns. NULL sorts last. */

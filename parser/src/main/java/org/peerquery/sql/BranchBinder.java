@@ -30,6 +30,7 @@ final class BranchBinder {
       expressions.requireQuery("GROUP BY", branch.line(), "use a view in peer.yaml");
     }
     ConditionBinder conditions = new ConditionBinder(expressions);
+    HierarchyBinder hierarchies = new HierarchyBinder(layout, expressions);
     for (SelectSyntax.Source source : branch.from()) {
       SelectSyntax.TableName name = source.table();
       Identifier qualifier = name.peer();
@@ -54,10 +55,17 @@ final class BranchBinder {
           new Select.From(
               tableIndex,
               source.optional(),
-              on == null ? Condition.TRUE : conditions.bindCondition(on)));
+              on == null
+                  ? Condition.TRUE
+                  : conditions.bindCondition(
+                      source.optional() ? on : hierarchies.extractCalls(on))));
     }
     Syntax filter = branch.where();
-    where = filter == null ? Condition.TRUE : conditions.bindCondition(filter);
+    where =
+        filter == null
+            ? Condition.TRUE
+            : conditions.bindCondition(hierarchies.extractCalls(filter));
+    hierarchies.addJoins(from);
     storedOnly = branch.storedOnly();
   }
 

@@ -119,6 +119,10 @@ final class ExpressionBinder {
               call.line(),
               "%1$s is a condition, not a value; write WHERE %1$s(column, 'words')"
                   .formatted(call.name()));
+      case "WITHIN" ->
+          throw createUnsupported(
+              call.line(),
+              "WITHIN must be a condition that AND joins to the others, in WHERE or an inner join's ON; write alternatives as a UNION");
       case "OVERLAPS" ->
           throw createUnsupported(
               call.line(),

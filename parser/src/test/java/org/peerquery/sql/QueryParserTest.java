@@ -183,6 +183,9 @@ class QueryParserTest {
       SELECT title FROM letter WHERE SEARCH((title, 'a'), 'a')            ~ SEARCH needs columns
       SELECT title FROM letter WHERE NOT SEARCH(title, 'a')               ~ as -word
       SELECT name FROM person LEFT JOIN letter ON SEARCH(title, 'a')      ~ move it to WHERE
+      SELECT u.title FROM letter u, letter f WHERE WITHIN(u, f)           ~ hierarchies: {letter: parent_id}
+      SELECT title FROM letter, person WHERE WITHIN(letter, person)       ~ two different tables
+      SELECT u.title FROM letter u, letter f WHERE NOT WITHIN(u, f)       ~ write alternatives as a UNION
       SELECT title FROM letter ORDER BY RELEVANCE                         ~ needs a SEARCH
       SELECT title FROM letter WHERE SEARCH(title, 'a') ORDER BY RELEVANCE ASC ~ remove ASC
       SELECT title FROM letter WHERE MATCH('a', title)                    ~ needs a literal or a parameter

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
+import org.peerquery.model.Hierarchies;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Table;
@@ -36,6 +37,16 @@ final class WithdrawnTables {
                     SnapshotProto.PublishLog.View.newBuilder()
                         .setName(name.text())
                         .setSqlHash(computeSqlHash(sql))));
+    // The pairs of a hierarchy are withdrawn with their table, whose records they have.
+    config
+        .declarations()
+        .hierarchies()
+        .forEach(
+            (table, parent) ->
+                views
+                    .addEntriesBuilder()
+                    .setName(Hierarchies.formatTableName(table.text()))
+                    .setSqlHash(computeSqlHash(parent.text())));
     return views.build();
   }
 

@@ -64,10 +64,11 @@ record FieldFinder(List<JoinedTable> tables) {
   List<Field> listSearched() {
     List<Field> fields = new ArrayList<>(findTitle().stream().toList());
     listPersons().forEach(person -> fields.addAll(person.parts));
-    streamTexts("", NOTE::matchesName).findFirst().ifPresent(fields::add);
-    if (fields.size() < 2) {
+    if (listPersons().isEmpty()) {
+      // An attribute-value table has the names, among other values.
       streamTexts("R", VALUE::matchesName).findFirst().ifPresent(fields::add);
     }
+    streamTexts("", NOTE::matchesName).findFirst().ifPresent(fields::add);
     return fields.isEmpty()
         ? streamTexts("", _ -> true).limit(MAX_UNNAMED_COLUMN_COUNT).toList()
         : fields.stream().distinct().toList();
@@ -158,7 +159,9 @@ record FieldFinder(List<JoinedTable> tables) {
         return false;
       }
     }
-    return table.hasRole(PERSON) || NAME.matchesName(table.table().name());
+    return table.hasRole(PERSON)
+        || NAME.matchesName(table.table().name())
+        || !table.listTexts(FORENAME::matchesName).isEmpty();
   }
 
   /** In the main table, reads only the columns with {@code personWord}, such as "sender". */

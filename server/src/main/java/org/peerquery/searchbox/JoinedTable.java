@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
@@ -32,6 +33,8 @@ record JoinedTable(
   /** A lookup, a child, a lookup through a link table, and that lookup's child. */
   private static final Set<String> ROUTES = Set.of("F", "R", "RF", "RFR");
 
+  private static final Pattern KEY_SUFFIX = Pattern.compile("(?i)(?<=.)_(id|key|ref)$");
+
   /** A foreign key and the column that it references. */
   record Reference(ColumnId key, ColumnId target) {}
 
@@ -40,13 +43,52 @@ record JoinedTable(
     for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
       for (int column = 0; column < layout.tables().get(tableIndex).columns().size(); column++) {
         ColumnId key = new ColumnId(tableIndex, column);
-        ColumnId target = layout.findReference(key);
+        ColumnId declared = layout.findReference(key);
+        ColumnId target = declared == null ? guessReference(layout, key) : declared;
         if (target != null) {
           references.add(new Reference(key, target));
         }
       }
     }
     return references;
+  }
+
+  /**
+   * Many databases declare no foreign keys. Returns the primary key of the table that {@code key}
+   * is named after, or for a name such as {@code sender_id} that of the only table of persons.
+   */
+  private static @Nullable ColumnId guessReference(Layout layout, ColumnId key) {
+    Column column = layout.getColumn(key);
+    if (layout.tables().get(key.tableIndex()).primaryKey().equals(List.of(key.columnIndex()))) {
+      return null;
+    }
+    String name = column.name().toLowerCase(Locale.ROOT);
+    String stem = KEY_SUFFIX.matcher(name).replaceFirst("");
+    List<ColumnId> personKeys = new ArrayList<>();
+    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      Table table = layout.tables().get(tableIndex);
+      if (table.primaryKey().size() != 1 || tableIndex == key.tableIndex()) {
+        continue;
+      }
+      ColumnId target = new ColumnId(tableIndex, table.primaryKey().getFirst());
+      Column primary = layout.getColumn(target);
+      if (primary.local() != column.local() || primary.type() != column.type()) {
+        continue;
+      }
+      if (name.equalsIgnoreCase(table.name() + "_" + primary.name())
+          || (!stem.equals(name)
+              && (stem.equalsIgnoreCase(table.name())
+                  || (stem + "s").equalsIgnoreCase(table.name())))) {
+        return target;
+      }
+      if (!stem.equals(name)
+          && NameRole.PERSON.matchesName(stem)
+          && NameRole.PERSON.matchesName(table.name())
+          && table.columns().stream().anyMatch(each -> NameRole.isPersonName(each.name()))) {
+        personKeys.add(target);
+      }
+    }
+    return personKeys.size() == 1 ? personKeys.getFirst() : null;
   }
 
   /** Lists {@code main}, then the tables around it, the nearest first. */
@@ -68,7 +110,7 @@ record JoinedTable(
           }
           String keyName = layout.getColumn(reference.key).name();
           String alias =
-              step.equals("F") ? keyName.replaceFirst("(?i)(?<=.)_id$", "") : table.name();
+              step.equals("F") ? KEY_SUFFIX.matcher(keyName).replaceFirst("") : table.name();
           while (!aliases.add(alias.toLowerCase(Locale.ROOT))) {
             alias += "_" + tables.size();
           }

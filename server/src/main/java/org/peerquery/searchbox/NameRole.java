@@ -1,39 +1,51 @@
 package org.peerquery.searchbox;
 
+import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.peerquery.lint.Meaning;
 import org.peerquery.logic.Words;
 
-/** What the name of a table or column suggests, by one of its words in several languages. */
+/**
+ * What a table or column is to a search box, by one word of its name. Each role has some {@link
+ * Meaning}s, and further words that are too vague for the draft of a mapping.
+ */
 enum NameRole {
-  RECORD(
-      "akte biblio brief card correspondence document item letter lettre manuscript notice object record resource unit"),
-  TITLE("betreff caption heading intitule nazev subject titel title titolo titre titulo unittitle"),
-  NOTE(
-      "abstract anmerkung bemerkung beschreibung description inhalt note regest remark scope summary"),
-  SHELFMARK(
-      "call code cote identifier itemcallnumber reference shelfmark signatur signature unitid"),
-  KIND("art druh form gattung genre itype kind level material typ type"),
-  DATE("annee begin created date dated datierung datum issued jahr rok sent written year"),
-  PERSON(
-      "absender actor addressee agent auteur author autor beteiligte correspondent creator destinataire empfaenger expediteur party person recipient sender urheber verfasser writer"),
-  NAME("heading label name nom"),
-  SURNAME("family familienname last nachname primary surname"),
-  FORENAME("first forename given prenom rest vorname"),
-  AUTHORITY("authority control gnd isni uri viaf wikidata"),
-  HOLDER("archiv archive holder institution library owner repo repository"),
+  RECORD("card correspondence manuscript", Meaning.RECORD),
+  TITLE("nazev subject", Meaning.TITLE),
+  NOTE("", Meaning.DESCRIPTION, Meaning.NOTE),
+  SHELFMARK("code", Meaning.IDENTIFIER),
+  KIND("druh form itype material", Meaning.KIND),
+  DATE("begin issued rok sent", Meaning.DATE),
+  PERSON("beteiligung participant", Meaning.PERSON, Meaning.CREATOR, Meaning.ADDRESSEE),
+  NAME("heading", Meaning.NAME),
+  SURNAME("primary", Meaning.SURNAME),
+  FORENAME("rest", Meaning.FORENAME),
+  AUTHORITY("control isni uri", Meaning.AUTHORITY),
+  HOLDER("repo", Meaning.HOLDER),
   /** The value of an attribute-value table. */
-  VALUE("content label value wert");
+  VALUE("content label literal value wert");
 
-  private final Set<String> words;
+  private final String words;
 
-  NameRole(String words) {
-    this.words = Set.of(words.split(" ", -1));
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  private final Set<Meaning> meanings;
+
+  NameRole(String words, Meaning... meanings) {
+    this.words = " " + words + " ";
+    this.meanings = Set.of(meanings);
   }
 
   boolean matchesName(String name) {
     return streamWords(name)
-        .anyMatch(word -> words.contains(word) || words.contains(word.replaceFirst("s$", "")));
+        .anyMatch(
+            word ->
+                words.contains(" " + word + " ")
+                    || !Collections.disjoint(meanings, Meaning.findMeanings(word)));
+  }
+
+  static boolean isPersonName(String columnName) {
+    return NAME.matchesName(columnName) || SURNAME.matchesName(columnName);
   }
 
   /** Returns {@code sender} for {@code sender_gnd}, and an empty text without such a word. */

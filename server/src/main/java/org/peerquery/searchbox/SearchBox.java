@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Hierarchies;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.searchbox.FieldFinder.Person;
@@ -31,18 +32,20 @@ public final class SearchBox {
   public record Statement(String sql, List<String> params) {}
 
   /**
-   * @param filters the chosen {@code year}, {@code archive} and {@code kind}
+   * @param filters the chosen {@code year}, {@code archive} and {@code kind}, and the {@code
+   *     record} whose ancestors to list
    * @param names the chosen spellings. With {@code ids}, they replace {@code text}.
    */
   public record Request(
       String text, Map<String, String> filters, List<String> names, List<String> ids) {
-    public static final List<String> FILTER_NAMES = List.of("archive", "year", "kind");
+    public static final List<String> FILTER_NAMES = List.of("archive", "year", "kind", "record");
   }
 
   /** A condition, and the fields whose tables it needs. */
   private record Clause(String sql, List<String> params, List<Field> fields) {}
 
   private final JoinedTable main;
+  private final boolean hasHierarchy;
   private final @Nullable String where;
   private final List<Field> searched;
   private final List<Field> outputs;
@@ -53,6 +56,7 @@ public final class SearchBox {
   public SearchBox(Layout layout, SearchBoxSettings settings) {
     FieldFinder finder = chooseMainTable(layout, settings.table());
     main = finder.getMain();
+    hasHierarchy = Hierarchies.findClosure(layout, main.table()) != null;
     where = settings.where();
     searched =
         settings.columns().isEmpty()
@@ -130,7 +134,8 @@ public final class SearchBox {
 
   /**
    * Returns the queries by name: {@code rows}, one for each filter that the layout has, and {@code
-   * person_N} for the spellings and ids in each person column.
+   * person_N} for the spellings and ids in each person column. With a hierarchy, {@code ancestors}
+   * lists one record and those above it, the topmost first.
    */
   public Map<String, Statement> createQueries(Request request) {
     Map<String, Statement> queries = new LinkedHashMap<>();
@@ -164,7 +169,33 @@ public final class SearchBox {
               .formatted(fields.size() == 1 ? "1" : "1, 2", MAX_SPELLING_COUNT);
       queries.put("person_" + (index + 1), createQuery(fields, count, listed, request, "", tail));
     }
+    if (hasHierarchy) {
+      queries.put("ancestors", createAncestorQuery(request.filters.getOrDefault("record", "")));
+    }
     return queries;
+  }
+
+  /** A row's depth is the number of its own ancestors. */
+  private Statement createAncestorQuery(String recordId) {
+    String label =
+        searched.stream()
+            .filter(field -> field.table().parent() == null)
+            .map(Field::sql)
+            .findFirst()
+            .orElse("RECORD_ID(" + quoteName(main.alias()) + ")");
+    return new Statement(
+        """
+        SELECT %2$s AS title, RECORD_ID(%1$s) AS record, RECORD_URL(%1$s) AS record_url, COUNT(%3$s.*) AS depth
+        FROM %1$s, %1$s %3$s, %1$s %4$s
+        WHERE WITHIN(%4$s, %1$s) AND WITHIN(%1$s, %3$s) AND RECORD_ID(%4$s) = ?%5$s
+        GROUP BY 1, 2, 3 ORDER BY depth"""
+            .formatted(
+                quoteName(main.alias()),
+                label,
+                quoteName(main.alias() + "_above"),
+                quoteName(main.alias() + "_below"),
+                where == null ? "" : " AND (" + where + "\n)"),
+        List.of(recordId));
   }
 
   private static Clause createSearch(List<Field> fields, String text) {

@@ -80,6 +80,19 @@ class SearchBoxTest {
   }
 
   @Test
+  void followsForeignKeysThatAreNotDeclared() throws Exception {
+    String schema =
+        """
+        CREATE TABLE letters (id INTEGER PRIMARY KEY, title TEXT, sender_id INTEGER);
+        CREATE TABLE people_notes (id INTEGER PRIMARY KEY, note TEXT);
+        CREATE TABLE actors (id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE mentions (letter_id INTEGER, surname TEXT, forename TEXT);
+        """;
+    assertThat(createQueries(schema, "tables: all").get("rows").sql())
+        .contains("(letters.title, sender.name, mentions.surname, mentions.forename)");
+  }
+
+  @Test
   void settingsOverrideTheGuessAndRestrictEveryQuery() throws Exception {
     String schema =
         """

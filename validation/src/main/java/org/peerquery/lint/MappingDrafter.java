@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Hierarchies;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
@@ -87,7 +89,12 @@ public final class MappingDrafter {
   }
 
   private String formatDraft() {
-    pairing.listPairs().forEach(pair -> draftRule(pair.source(), pair.target(), pair.isGuess()));
+    for (TablePairing.Pair pair : pairing.listPairs()) {
+      if (!isClosure(source, pair.source()) && !isClosure(target, pair.target())) {
+        draftRule(pair.source(), pair.target(), pair.isGuess());
+        draftHierarchy(pair.source(), pair.target());
+      }
+    }
     target.tables().stream()
         .filter(table -> !filledTables.contains(table))
         .toList()
@@ -182,6 +189,34 @@ public final class MappingDrafter {
             holder != null);
       }
     }
+  }
+
+  private static boolean isClosure(Layout layout, Table table) {
+    return layout.tables().stream()
+        .filter(each -> Hierarchies.formatTableName(each.name()).equalsIgnoreCase(table.name()))
+        .anyMatch(each -> Hierarchies.findClosure(layout, each) != null);
+  }
+
+  /** Copies the pairs of {@code WITHIN}, if both tables have them and surrogate keys. */
+  private void draftHierarchy(Table from, Table table) {
+    Hierarchies.Closure read = Hierarchies.findClosure(source, from);
+    Hierarchies.Closure written = Hierarchies.findClosure(target, table);
+    if (read == null
+        || written == null
+        || !source.getColumn(read.key()).local()
+        || !target.getColumn(written.key()).local()) {
+      return;
+    }
+    Table pairs = source.tables().get(read.row().tableIndex());
+    RuleDraft rule = addRule(pairs, target.tables().get(written.row().tableIndex()));
+    BiConsumer<ColumnId, ColumnId> copy =
+        (match, id) -> {
+          Column column = target.getColumn(id);
+          rule.assignColumn(
+              column, draftReference(rule, pairs, source.getColumn(match), column), false);
+        };
+    copy.accept(read.row(), written.row());
+    copy.accept(read.ancestor(), written.ancestor());
   }
 
   private boolean referencesCodeTable(Column column) {

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.peerquery.logic.Words;
 
 /** What a word in the name of a table or column can mean, in several languages. */
-enum Meaning {
+public enum Meaning {
   RECORD(
       "record unit item object document letter biblio resource photo photograph akte brief dokument einheit foto objekt notice lettre piece lettera documento carta stuk"),
   TITLE("title heading caption titel betreff bezeichnung titre intitule titolo titulo"),
@@ -66,7 +66,7 @@ enum Meaning {
   }
 
   /** Returns the meanings of one word, which may be a plural or a compound. */
-  static Set<Meaning> findMeanings(String spelling) {
+  public static Set<Meaning> findMeanings(String spelling) {
     String word = String.join("", Words.listWords(spelling).getFirst());
     Set<Meaning> meanings = splitWord(word);
     // The last part of a compound is its head.

@@ -12,6 +12,7 @@ import org.peerquery.storage.config.PeerConfig.Name;
  * @param references the referenced column by referencing column
  * @param records the column names by table
  * @param links the URL template by table
+ * @param hierarchies the column that holds the parent, by table
  */
 public record Declarations(
     List<Name> local,
@@ -24,9 +25,10 @@ public record Declarations(
     Map<Name, List<Name>> records,
     Map<Name, String> defaults,
     List<Name> codeTables,
-    Map<Name, String> links) {
+    Map<Name, String> links,
+    Map<Name, Name> hierarchies) {
   public static final Declarations NONE =
       new Declarations(
           List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(),
-          Map.of(), List.of(), Map.of());
+          Map.of(), List.of(), Map.of(), Map.of());
 }

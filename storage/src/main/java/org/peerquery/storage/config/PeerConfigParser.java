@@ -94,6 +94,7 @@ final class PeerConfigParser {
           "records",
           "defaults",
           "code_tables",
+          "hierarchies",
           "links",
           "load_limit",
           "publish",
@@ -174,7 +175,8 @@ final class PeerConfigParser {
         readMap(settings.get("records"), this::readColumnNames),
         readMap(settings.get("defaults"), this::readCell),
         readList(settings.get("code_tables"), this::readName),
-        readMap(settings.get("links"), this::parseLink));
+        readMap(settings.get("links"), this::parseLink),
+        readMap(settings.get("hierarchies"), this::readName));
   }
 
   private List<Name> readColumnNames(Node node) {
