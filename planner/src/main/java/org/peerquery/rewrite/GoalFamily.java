@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Layout;
 import org.peerquery.rewrite.search.SearchLimit;
 import org.peerquery.rewrite.unfold.Workspace;
 
@@ -17,37 +18,41 @@ import org.peerquery.rewrite.unfold.Workspace;
  * journal/shared-plans.md.
  */
 final class GoalFamily {
-  // Rewritings for each edge of the graph.
-  private static final int FIRST_THRESHOLD = 10;
+  // Rewritings for each edge of the graph: what a projected plan costs with its share of a core
+  // plan, the least threshold, and the most that a wide search may make.
+  private static final int PROJECTION_COST = 2;
+  private static final int MIN_THRESHOLD = 10;
   private static final int MAX_WIDE_COST = 320;
 
-  /** The next wide search starts once direct searches have cost the last one's cost over this. */
+  /** The threshold for a further wide search is the last one's cost divided by this. */
   private static final int THRESHOLD_DIVISOR = 3;
 
-  // How many times the cost of those direct searches a wide one may take.
+  // How many times the cost of the direct searches a wide one may take.
   private static final int MAX_REWRITING_FACTOR = 32;
   private static final int MAX_CPU_FACTOR = 8;
 
   /** Leaves time for a search with cold memos after direct ones with warm memos. */
-  private static final long MIN_CPU_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How many times the cells of the widest direct search a wide goal may have. */
   private static final double MAX_WIDENING = 1.5;
 
   private static final int MAX_MISSED_CELL_COUNT = 64;
 
+  /** A wide plan that was projected so often has cost less than the searches that it spared. */
+  private static final int PROFITABLE_USE_COUNT = 16;
+
+  record Key(String peer, Layout layout, GoalOutline.Core core) {}
+
   record WideGoal(RootGoal root, List<GoalOutline.Cell> cells, SearchLimit limit) {}
 
-  private final String peer;
-  private final GoalOutline.Core core;
-  private final PlanCache plans;
+  private final Key key;
   private final int edgeCount;
 
   private @Nullable WideGoal planned;
+  private int useCount;
 
-  /** The goal of the last wide search. If that has timed out, it may end in the background. */
-  private @Nullable WideGoal requested;
-
+  /** Whether a wide search awaits its start or its end. */
   private boolean isSearching;
 
   // The direct searches since the last wide one: their cells, the rewritings that a wide plan would
@@ -61,98 +66,107 @@ final class GoalFamily {
   /** The {@link #missedRewritingCount} that starts a wide search. */
   private long threshold;
 
-  /** With an {@code edgeCount} of 0, each goal gets a wide search at once and without a limit. */
-  GoalFamily(String peer, GoalOutline.Core core, PlanCache plans, int edgeCount) {
-    this.peer = peer;
-    this.core = core;
-    this.plans = plans;
+  /** Multiplies the threshold while the plan cache evicts wide plans before they pay. */
+  private int evictionFactor = 1;
+
+  /** With an {@code edgeCount} of 0, each direct search starts a wide one, without a limit. */
+  GoalFamily(Key key, int edgeCount) {
+    this.key = key;
     this.edgeCount = edgeCount;
-    threshold = (long) FIRST_THRESHOLD * edgeCount;
+    threshold = (long) MIN_THRESHOLD * edgeCount;
   }
 
-  /**
-   * Returns a goal with {@code cells} that has a plan or is worth one, or else null. The caller
-   * must then record its success or failure.
-   */
-  synchronized @Nullable WideGoal selectGoal(List<GoalOutline.Cell> cells) {
+  Key getKey() {
+    return key;
+  }
+
+  /** Returns the wide goal if it has {@code cells} and a plan of any version in {@code plans}. */
+  synchronized @Nullable WideGoal findWideGoal(List<GoalOutline.Cell> cells, PlanCache plans) {
     WideGoal known = planned;
-    if (known != null && known.cells().containsAll(cells) && plans.hasPlan(known.root())) {
+    if (known == null || !known.cells().containsAll(cells)) {
+      return null;
+    }
+    if (plans.hasPlan(known.root())) {
+      useCount++;
       return known;
     }
-    WideGoal last = requested;
-    if (last != null
-        && last.cells().containsAll(cells)
-        && (isSearching || plans.hasPlan(last.root()))) {
-      return last;
-    }
-    Set<GoalOutline.Cell> union = new LinkedHashSet<>(known == null ? List.of() : known.cells());
-    union.addAll(missedCells);
-    // While queries bring new cells, another wide search would soon follow.
-    boolean hasNewCell = union.addAll(cells);
-    if (isSearching || (edgeCount > 0 && (hasNewCell || missedRewritingCount < threshold))) {
-      return null;
-    }
-    if (edgeCount > 0 && union.size() > MAX_WIDENING * maxSearchedCellCount) {
-      missedCells.clear();
-      return null;
-    }
-    GoalOutline outline = new GoalOutline(core, List.copyOf(union));
-    RootGoal root = new RootGoal(peer, new Workspace().minimizeGoal(outline.buildGoal()));
-    requested = new WideGoal(root, outline.cells(), computeLimit());
-    isSearching = true;
-    return requested;
+    missedCells.addAll(known.cells());
+    recordLoss(known);
+    return null;
   }
 
-  private SearchLimit computeLimit() {
-    return edgeCount == 0
-        ? SearchLimit.NONE
-        : new SearchLimit(
-            Math.min((long) MAX_WIDE_COST * edgeCount, MAX_REWRITING_FACTOR * missedRewritingCount),
-            Math.max(MIN_CPU_NANOS, MAX_CPU_FACTOR * missedCpuNanos));
-  }
-
-  synchronized void recordSuccess(WideGoal goal, int rewritingCount) {
-    if (goal.equals(requested)) {
-      WideGoal replaced = planned;
-      if (replaced != null && !replaced.root().equals(goal.root())) {
-        plans.discardPlan(replaced.root());
-      }
-      planned = goal;
-      requested = null;
-      isSearching = false;
-      missedCells.clear();
-      missedRewritingCount = 0;
-      missedCpuNanos = 0;
-      threshold = Math.max(FIRST_THRESHOLD * edgeCount, rewritingCount / THRESHOLD_DIVISOR);
-    }
-  }
-
-  /** {@code isTransient} if the search lacked the time or a permit. */
-  synchronized void recordFailure(WideGoal goal, boolean isTransient) {
-    if (goal.equals(requested) && isSearching) {
-      isSearching = false;
-      threshold = isTransient ? missedRewritingCount + 1 : 2 * missedRewritingCount;
-    }
-    if (!isTransient) {
-      plans.discardPlan(goal.root());
-      missedCells.clear();
-      planned = goal.equals(planned) ? null : planned;
+  /** Records that the plan of {@code goal} was evicted, or no longer has all rows. */
+  synchronized void recordLoss(WideGoal goal) {
+    if (goal.equals(planned)) {
+      planned = null;
+      evictionFactor = useCount < PROFITABLE_USE_COUNT ? Math.min(4 * evictionFactor, 1024) : 1;
     }
   }
 
   /**
-   * Records a search that a wide plan with {@code cells} would have spared. One that was cheaper
-   * than a projection has a negative {@code savedRewritingCount}.
+   * Records a search that a wide plan with {@code cells} would have spared. If it returns true, the
+   * caller must call {@link #createWideGoal} and then {@link #finishWideSearch}.
    */
-  synchronized void recordDirectSearch(
-      List<GoalOutline.Cell> cells, int savedRewritingCount, long cpuNanos) {
-    missedRewritingCount = Math.max(0, missedRewritingCount + savedRewritingCount);
+  synchronized boolean recordDirectSearch(
+      List<GoalOutline.Cell> cells, int rewritingCount, long cpuNanos) {
+    long savedCount = rewritingCount - (long) PROJECTION_COST * edgeCount;
+    missedRewritingCount = Math.max(0, missedRewritingCount + savedCount);
     missedCpuNanos = missedRewritingCount == 0 ? 0 : missedCpuNanos + cpuNanos;
     maxSearchedCellCount = Math.max(maxSearchedCellCount, cells.size());
     // One search, however costly, does not show that others will follow.
-    threshold = Math.max(threshold, savedRewritingCount + 1L);
-    if (savedRewritingCount > 0 && missedCells.size() < MAX_MISSED_CELL_COUNT) {
+    threshold = Math.max(threshold, savedCount + 1);
+    // While queries bring new cells, another wide search would soon follow.
+    boolean hasNewCell = !listCells().containsAll(cells);
+    if (savedCount >= 0 && missedCells.size() < MAX_MISSED_CELL_COUNT) {
       missedCells.addAll(cells);
     }
+    if (isSearching
+        || (edgeCount > 0 && (hasNewCell || missedRewritingCount < evictionFactor * threshold))) {
+      return false;
+    }
+    isSearching = edgeCount == 0 || listCells().size() <= MAX_WIDENING * maxSearchedCellCount;
+    if (!isSearching) {
+      missedCells.clear();
+    }
+    return isSearching;
+  }
+
+  private Set<GoalOutline.Cell> listCells() {
+    Set<GoalOutline.Cell> cells =
+        new LinkedHashSet<>(planned == null ? List.of() : planned.cells());
+    cells.addAll(missedCells);
+    return cells;
+  }
+
+  /** Returns the goal with all cells so far, including those since the search became due. */
+  synchronized WideGoal createWideGoal() {
+    GoalOutline outline = new GoalOutline(key.core(), List.copyOf(listCells()));
+    return new WideGoal(
+        new RootGoal(key.peer(), new Workspace().minimizeGoal(outline.buildGoal())),
+        outline.cells(),
+        edgeCount == 0
+            ? SearchLimit.NONE
+            : new SearchLimit(
+                Math.min(
+                    (long) MAX_WIDE_COST * edgeCount,
+                    MAX_REWRITING_FACTOR * Math.max(threshold, missedRewritingCount)),
+                Math.max(MIN_CPU_NANOS, MAX_CPU_FACTOR * missedCpuNanos)));
+  }
+
+  /** {@code goal} is null if the search has failed. Returns the goal that it replaces, if any. */
+  synchronized @Nullable WideGoal finishWideSearch(@Nullable WideGoal goal, int rewritingCount) {
+    isSearching = false;
+    missedCells.clear();
+    if (goal == null) {
+      threshold = 2 * Math.max(threshold, missedRewritingCount);
+      return null;
+    }
+    WideGoal replaced = planned;
+    planned = goal;
+    useCount = 0;
+    missedRewritingCount = 0;
+    missedCpuNanos = 0;
+    threshold = Math.max(MIN_THRESHOLD * edgeCount, rewritingCount / THRESHOLD_DIVISOR);
+    return replaced;
   }
 }

@@ -10,7 +10,6 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.EvaluationMeter;
-import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -25,9 +24,6 @@ import org.peerquery.rewrite.unfold.Workspace;
  * otherwise a search of its own. See journal/shared-plans.md. Thread-safe.
  */
 final class PlanSharing {
-  /** What a projected plan costs with its share of a core plan, in rewritings for each edge. */
-  private static final int PROJECTION_COST = 2;
-
   /** A smaller graph is searched too quickly for sharing to matter. */
   private static final int MIN_EDGE_COUNT = 256;
 
@@ -39,26 +35,33 @@ final class PlanSharing {
 
   /** Returns a plan from the {@link PlanCache}, which searches or repairs it if necessary. */
   interface PlanSource {
-    GoalPlanner.Result getPlan(RootGoal root, SearchLimit limit, Deadline deadline);
+    GoalPlanner.Result getPlan(
+        RootGoal root,
+        CompiledGraph graph,
+        SearchLimit limit,
+        Deadline deadline,
+        SearchScheduler searches);
   }
-
-  private record FamilyKey(String peer, Layout layout, GoalOutline.Core core) {}
 
   private record Projection(CompiledGraph graph, GoalPlanner.Result result, KeptSearch search) {}
 
   private final PlanCache plans;
+  private final PlanSource source;
+  private final WideSearcher wideSearcher;
   private final boolean sharesAlways;
   private final Cache<RootGoal, Projection> projections;
-  private final Cache<FamilyKey, GoalFamily> families =
+  private final Cache<GoalFamily.Key, GoalFamily> families =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FAMILY_COUNT).build();
 
   /**
    * @param maxBytes the budget of the projected plans
-   * @param sharesAlways whether to ignore what the searches cost
+   * @param sharesAlways whether each root goal first waits for a wide search, whatever that costs
    */
-  PlanSharing(PlanCache plans, long maxBytes, boolean sharesAlways) {
+  PlanSharing(PlanCache plans, PlanSource source, long maxBytes, boolean sharesAlways) {
     this.plans = plans;
+    this.source = source;
     this.sharesAlways = sharesAlways;
+    wideSearcher = new WideSearcher(plans, source);
     projections =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -71,38 +74,39 @@ final class PlanSharing {
   }
 
   /** Drops the projected plans, which are not repaired. */
-  void discardProjections() {
+  void setNewestGraph(CompiledGraph graph) {
+    wideSearcher.setNewestGraph(graph);
     projections.invalidateAll();
   }
 
   @SuppressWarnings("ReferenceEquality") // Each graph version is compiled once.
   GoalPlanner.Result getPlan(
-      RootGoal root, CompiledGraph graph, Deadline deadline, PlanSource source) {
+      RootGoal root, CompiledGraph graph, Deadline deadline, SearchScheduler searches) {
     Projection known = projections.getIfPresent(root);
     boolean isCurrent = known != null && known.graph() == graph;
     if (known != null && isCurrent && !known.search().hasLimitedPeer()) {
       return known.result();
     }
-    int edgeCount = graph.getEdges().size();
     RootParts parts =
         isCurrent
-                || (edgeCount < MIN_EDGE_COUNT && !sharesAlways)
+                || (graph.getEdges().size() < MIN_EDGE_COUNT && !sharesAlways)
                 || plans.hasCurrentPlan(root, graph)
             ? null
             : splitRoot(root, graph, deadline);
     if (parts == null) {
-      return source.getPlan(root, SearchLimit.NONE, deadline);
+      return source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
     }
-    GoalFamily family =
-        families.get(
-            new FamilyKey(
-                root.peer(),
-                graph.getPeer(graph.getPeerIndex(root.peer())).getLayout(),
-                parts.outline().core()),
-            key -> new GoalFamily(key.peer(), key.core(), plans, sharesAlways ? 0 : edgeCount));
-    GoalFamily.WideGoal wide = family.selectGoal(parts.outline().cells());
+    List<GoalOutline.Cell> cells = parts.outline().cells();
+    GoalFamily family = getFamily(root.peer(), parts.outline().core(), graph);
+    if (sharesAlways && family.findWideGoal(cells, plans) == null) {
+      recordDirectSearch(family, cells, 0, 0);
+      wideSearcher.runSearches(deadline.getRemainingMillis() / 4);
+    }
+    GoalFamily.WideGoal wide = family.findWideGoal(cells, plans);
     Projection projection =
-        wide == null ? null : projectPlan(parts, family, wide, graph, deadline, source);
+        wide == null || wide.root().equals(root)
+            ? null
+            : projectPlan(parts, family, wide, graph, deadline, searches);
     if (projection != null) {
       projections.put(root, projection);
       projection
@@ -111,13 +115,30 @@ final class PlanSharing {
       plans.discardPlan(root);
       return projection.result();
     }
-    CpuShare cpu = new CpuShare();
-    GoalPlanner.Result result = source.getPlan(root, SearchLimit.NONE, deadline);
-    int savedCount = result.plan().statistics().rewritingCount() - PROJECTION_COST * edgeCount;
-    if (result.timedOut() || isShareable(result)) {
-      family.recordDirectSearch(parts.outline().cells(), savedCount, cpu.measureCpuNanos());
+    try {
+      CpuShare cpu = new CpuShare();
+      GoalPlanner.Result result = source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+      if (wide == null && (result.timedOut() || result.isShareable())) {
+        recordDirectSearch(
+            family, cells, result.plan().statistics().rewritingCount(), cpu.measureCpuNanos());
+      }
+      return result;
+    } finally {
+      wideSearcher.offerSearches(searches);
     }
-    return result;
+  }
+
+  private GoalFamily getFamily(String peer, GoalOutline.Core core, CompiledGraph graph) {
+    return families.get(
+        new GoalFamily.Key(peer, graph.getPeer(graph.getPeerIndex(peer)).getLayout(), core),
+        key -> new GoalFamily(key, sharesAlways ? 0 : graph.getEdges().size()));
+  }
+
+  private void recordDirectSearch(
+      GoalFamily family, List<GoalOutline.Cell> cells, int rewritingCount, long cpuNanos) {
+    if (family.recordDirectSearch(cells, rewritingCount, cpuNanos)) {
+      wideSearcher.addFamily(family);
+    }
   }
 
   private static @Nullable RootParts splitRoot(
@@ -135,16 +156,15 @@ final class PlanSharing {
     }
   }
 
-  /** Returns null if the root goal needs its own search, for which it leaves half of the time. */
+  /** Returns null if the root goal needs its own search. */
   private @Nullable Projection projectPlan(
       RootParts parts,
       GoalFamily family,
       GoalFamily.WideGoal wide,
       CompiledGraph graph,
       Deadline deadline,
-      PlanSource source) {
-    Deadline firstHalf = deadline.shortenBy(deadline.getRemainingMillis() / 2);
-    KeptSearch wideSearch = findWideSearch(family, wide, graph, firstHalf, source);
+      SearchScheduler searches) {
+    KeptSearch wideSearch = repairWideSearch(family, wide, graph, deadline, searches);
     if (wideSearch == null) {
       return null;
     }
@@ -152,14 +172,15 @@ final class PlanSharing {
     parts.coreColumns().forEach(strictColumns::set);
     List<Integer> wideColumns =
         parts.outline().cells().stream().map(wide.cells()::indexOf).toList();
-    BitSet otherColumns = (BitSet) wideSearch.getStrictColumns().clone();
-    parts.coreColumns().forEach(column -> otherColumns.clear(wideColumns.get(column)));
-    if (!otherColumns.isEmpty()) {
+    BitSet otherStrictColumns = (BitSet) wideSearch.getStrictColumns().clone();
+    parts.coreColumns().forEach(column -> otherStrictColumns.clear(wideColumns.get(column)));
+    if (!otherStrictColumns.isEmpty()) {
       return null;
     }
-    GoalPlanner.Result core = source.getPlan(parts.core(), SearchLimit.NONE, deadline);
+    GoalPlanner.Result core =
+        source.getPlan(parts.core(), graph, SearchLimit.NONE, deadline, searches);
     // Without a subquery, the asker would not notice that its code rows have changed.
-    if (!isShareable(core)
+    if (!core.isShareable()
         || (!graph.getConstantTables(graph.getPeerIndex(parts.core().peer())).isEmpty()
             && core.plan().subqueries().stream()
                 .noneMatch(subquery -> subquery.peer().equals(parts.core().peer())))) {
@@ -173,43 +194,30 @@ final class PlanSharing {
     return search.hasLimitedPeer() ? null : new Projection(graph, result, search);
   }
 
-  /** Records the outcome in {@code family}. */
-  private static @Nullable KeptSearch findWideSearch(
+  /** Returns null if that fails. It leaves half of the time for a direct search. */
+  private @Nullable KeptSearch repairWideSearch(
       GoalFamily family,
       GoalFamily.WideGoal wide,
       CompiledGraph graph,
       Deadline deadline,
-      PlanSource source) {
-    boolean mayRecover = true;
-    KeptSearch search = null;
+      SearchScheduler searches) {
+    Deadline firstHalf = deadline.shortenBy(deadline.getRemainingMillis() / 2);
     try {
-      GoalPlanner.Result result = source.getPlan(wide.root(), wide.limit(), deadline);
-      mayRecover = result.timedOut();
-      if (isShareable(result)) {
-        search = result.search();
-        family.recordSuccess(wide, result.plan().statistics().rewritingCount());
+      GoalPlanner.Result result =
+          source.getPlan(wide.root(), graph, wide.limit(), firstHalf, searches);
+      if (result.isShareable() || result.timedOut()) {
+        return result.timedOut() ? null : result.search();
       }
     } catch (SearchLimit.ExceededException e) {
-      mayRecover = false;
+      // A change of the graph has made the wide goal too costly.
     } catch (PeerQueryException e) {
       if (e.getCode() != ErrorCode.OVERLOADED) {
         throw e;
       }
-    } finally {
-      if (search == null) {
-        family.recordFailure(wide, mayRecover);
-      }
+      return null;
     }
-    return search;
-  }
-
-  /** Returns whether the goals that the search has kept give all rows of the plan. */
-  private static boolean isShareable(GoalPlanner.Result result) {
-    GoalPlan plan = result.plan();
-    return !result.timedOut()
-        && plan.unplanned().isEmpty()
-        && plan.derivations().isEmpty()
-        && plan.codeGoals().isEmpty()
-        && plan.warnings().isEmpty();
+    family.recordLoss(wide);
+    plans.discardPlan(wide.root());
+    return null;
   }
 }

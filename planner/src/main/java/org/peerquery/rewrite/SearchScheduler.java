@@ -6,6 +6,15 @@ import java.util.function.Supplier;
 public interface SearchScheduler {
   SearchScheduler IMMEDIATE = new SearchScheduler() {};
 
+  /** Also runs background searches on the calling thread, so that a benchmark counts them. */
+  SearchScheduler SYNCHRONOUS =
+      new SearchScheduler() {
+        @Override
+        public void offerBackgroundSearch(Runnable search) {
+          search.run();
+        }
+      };
+
   /** Runs before the query searches, or waits for another query's search of the same goal. */
   default void recordCacheMiss() {}
 

@@ -40,7 +40,7 @@ public final class AdmissionController {
   private final FairQueue largeQueries;
   private final int maxSearchLimit;
   private final Executor backgroundExecutor;
-  private final Semaphore backgroundPermit = new Semaphore(1);
+  private final Semaphore backgroundPermits;
   private volatile int searchLimit;
 
   /** Written under this object's lock. */
@@ -55,6 +55,7 @@ public final class AdmissionController {
     this.backgroundExecutor = backgroundExecutor;
     int limit = Math.max(MIN_SEARCH_LIMIT, coreCount / 2);
     maxSearchLimit = limit;
+    backgroundPermits = new Semaphore(Math.max(1, coreCount / 4));
     searchLimit = limit;
     searches = new FairQueue(this::getSearchLimit, 1);
     largeQueries = new FairQueue(() -> limit, 0.5);
@@ -208,21 +209,21 @@ public final class AdmissionController {
       }
     }
 
-    /** Only one runs at a time. */
+    /** They take a quarter of the cores, or one. */
     @Override
     public void offerBackgroundSearch(Runnable search) {
-      if (backgroundPermit.tryAcquire()) {
+      if (backgroundPermits.tryAcquire()) {
         try {
           backgroundExecutor.execute(
               () -> {
                 try {
                   search.run();
                 } finally {
-                  backgroundPermit.release();
+                  backgroundPermits.release();
                 }
               });
         } catch (RejectedExecutionException e) {
-          backgroundPermit.release();
+          backgroundPermits.release();
         }
       }
     }

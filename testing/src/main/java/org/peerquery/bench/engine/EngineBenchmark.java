@@ -34,6 +34,7 @@ import org.peerquery.reference.NetworkData;
 import org.peerquery.rewrite.Exclusion;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
+import org.peerquery.rewrite.SearchScheduler;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.sql.QueryParser;
 
@@ -184,7 +185,8 @@ public final class EngineBenchmark implements AutoCloseable {
           parser.parseQuery(
               line.sql(), line.params(), line.peer(), graph.getMemberLayout(line.peer()));
       cost.finishStage(Stage.PARSE);
-      QueryPlan plan = planner.planQuery(graph, line.peer(), query, deadline);
+      QueryPlan plan =
+          planner.planQuery(graph, line.peer(), query, deadline, SearchScheduler.SYNCHRONOUS);
       cost.finishStage(Stage.PLAN);
       if (executor != null) {
         Answer answer = executor.executeQuery(line.peer(), query, plan, deadline);
