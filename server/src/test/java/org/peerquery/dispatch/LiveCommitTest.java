@@ -59,6 +59,8 @@ class LiveCommitTest {
       CREATE TABLE link (
         letter_id INTEGER REFERENCES letter, person_id INTEGER REFERENCES person, role TEXT);
       CREATE TABLE note (letter_id INTEGER REFERENCES letter, body TEXT);
+      WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 12)
+      INSERT INTO note SELECT 100 + i, hex(zeroblob(40 * i)) FROM n;
       CREATE INDEX person_name ON person (name);
       CREATE INDEX letter_title ON letter (title);
       """;
@@ -91,7 +93,9 @@ class LiveCommitTest {
     random = new Random(seed);
     Catalog catalog =
         SqliteFixture.createCatalog(
-            directory, "PRAGMA journal_mode = " + journalMode + ";" + SCHEMA, PEER_YAML);
+            directory,
+            "PRAGMA page_size = 512; PRAGMA journal_mode = " + journalMode + ";" + SCHEMA,
+            PEER_YAML);
     List<PeerSubquery> subqueries =
         QUERIES.stream()
             .map(sql -> PlannedNames.planSubquery("member", catalog.getLayout(), sql))
@@ -226,7 +230,12 @@ class LiveCommitTest {
     }
     return column.endsWith("id")
         ? Integer.toString(random.nextInt(ID_COUNT))
-        : "'" + formatName(random.nextInt(NAME_COUNT)) + "'";
+        : "'" + formatName(random.nextInt(NAME_COUNT)) + createSuffix() + "'";
+  }
+
+  /** A long text needs overflow pages, and an update of the same length changes only the last. */
+  private String createSuffix() {
+    return random.nextInt(4) == 0 ? " ".repeat(1_200) + random.nextInt(3) : "";
   }
 
   private static String formatName(int index) {

@@ -29,6 +29,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     VALUES_AND_ROW_IDS,
     /** The rows whose ids are in the one parameter, a JSON array. Only SQLite gets it. */
     ROW_IDS,
+    /** A number of rows after an offset, in the order of their ids. Only SQLite gets it. */
+    ROW_POSITIONS,
     KEYS,
     /**
      * Text that starts with the one parameter. Only servers get it, and their dialect formats it.
@@ -77,7 +79,14 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   /** Returns what an index of the column must serve, or null if none can find the rows. */
   public @Nullable IndexUse findRequiredUse() {
     return switch (kind) {
-      case SCAN, DISTINCT, VALUES_AND_ROW_IDS, PATTERN, CASELESS_PATTERN, NEGATED_PATTERNS -> null;
+      case SCAN,
+          DISTINCT,
+          ROW_POSITIONS,
+          VALUES_AND_ROW_IDS,
+          PATTERN,
+          CASELESS_PATTERN,
+          NEGATED_PATTERNS ->
+          null;
       case KEYS, ROW_IDS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
       case PREFIX, MATCHING_RANGE, PERIOD_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
@@ -111,6 +120,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   public String formatClauses(PublishedTable table, int keyCount) {
     if (kind == Kind.SCAN) {
       return "";
+    }
+    if (kind == Kind.ROW_POSITIONS) {
+      return " NOT INDEXED ORDER BY _rowid_ LIMIT ? OFFSET ?";
     }
     if (kind == Kind.ROW_IDS) {
       return " WHERE _rowid_ IN (SELECT value FROM json_each(?))";

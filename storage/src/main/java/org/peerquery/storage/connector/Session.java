@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
+import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
  * A read-only connection that opens on demand and again after {@link #close}. Used by one thread at
@@ -164,6 +165,15 @@ public interface Session extends AutoCloseable, SqlReader {
   /** Returns whether {@code table} takes probes of the kind {@link Probe.Kind#ROW_IDS}. */
   default boolean hasRowIds(PublishedTable table) throws SQLException {
     return false;
+  }
+
+  /**
+   * Returns the leaves of {@code table} in the order of {@link Probe.Kind#ROW_POSITIONS}, or null
+   * if its pages cannot be read or do not determine its rows.
+   */
+  default @Nullable List<Leaf> listLeaves(PublishedTable table, WorkBudget budget)
+      throws SQLException {
+    return null;
   }
 
   /** Returns whether the snapshot can validate only a scan of all columns of {@code table}. */

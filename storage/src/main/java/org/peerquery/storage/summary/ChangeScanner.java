@@ -89,15 +89,19 @@ final class ChangeScanner {
         Schema schema =
             catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
         Version version = session.findVersion();
-        if (version != null) {
-          return scanSnapshot(session, budget, version, schema, previous);
+        Contents scanned =
+            version == null ? null : scanSnapshot(session, budget, version, schema, previous);
+        if (scanned != null) {
+          return scanned;
         }
       } catch (SQLException | WorkBudget.StoppedException e) {
         LoggerFactory.getLogger(ChangeScanner.class).debug("A scan for changed rows failed", e);
         if (budget.hasReachedRowLimit() || budget.getWorkNanos() >= MAX_SCAN_WORK_NANOS) {
           oversizedSchema = catalog.getSchema();
+          digest = null;
         }
-        if (!(e instanceof SQLException failure && session.isLockConflict(failure))) {
+        if (!(e instanceof Session.RewrittenException
+            || (e instanceof SQLException failure && session.isLockConflict(failure)))) {
           return null;
         }
       } finally {
@@ -118,20 +122,21 @@ final class ChangeScanner {
       throws SQLException {
     DatabaseDigest base =
         digest != null
-                && digestSummaryId == previous.summary().getId()
                 && digest.getSchema().fingerprint() == schema.fingerprint()
+                && digest.getSchema().digest() == schema.digest()
                 && digest.getSchema().tables().equals(schema.tables())
             ? digest
             : null;
-    DatabaseDigest scanned = base != null ? base : new DatabaseDigest(schema, MAX_DIGEST_BYTES);
-    digest = null;
+    DatabaseDigest scanned =
+        base != null ? base.copyDigest() : new DatabaseDigest(schema, MAX_DIGEST_BYTES);
     Map<Integer, TableChanges> scannedChanges = scanned.scanChanges(session, budget);
-    Map<Integer, TableChanges> changes = base == null ? null : scannedChanges;
+    Map<Integer, TableChanges> changes =
+        base != null && digestSummaryId == previous.summary().getId() ? scannedChanges : null;
 
     DataSummary summary =
         DataSummary.createEmpty(version.stateId(), schema, listenerFactory.createListener(version));
     boolean isSameState = summary.getId() == previous.summary().getId();
-    Set<Long> keys = base == null ? listIndexedColumns(schema) : new HashSet<>();
+    Set<Long> keys = changes == null ? listIndexedColumns(schema) : new HashSet<>();
     if (previous.schema().fingerprint() == schema.fingerprint()) {
       previous.summary().visitFilters((key, _) -> keys.add(key));
     }

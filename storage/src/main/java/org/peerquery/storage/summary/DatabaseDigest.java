@@ -39,13 +39,19 @@ final class DatabaseDigest {
     }
   }
 
+  DatabaseDigest copyDigest() {
+    DatabaseDigest copy = new DatabaseDigest(schema, maxByteCount);
+    copy.digestsByTable.putAll(digestsByTable);
+    return copy;
+  }
+
   Schema getSchema() {
     return schema;
   }
 
   /**
-   * Returns the changes by table index, or null if they are too many. See {@link
-   * TableDigest#scanChanges}.
+   * Returns the changes by table index, or null if they are too many. This then describes the open
+   * snapshot, or after an exception no state.
    */
   @Nullable Map<Integer, TableChanges> scanChanges(Session session, WorkBudget budget)
       throws SQLException {
@@ -54,12 +60,9 @@ final class DatabaseDigest {
       TableDigest digest = entry.getValue();
       long usedByteCount =
           digestsByTable.values().stream().mapToLong(TableDigest::getByteCount).sum();
-      digest.scanChanges(
-          session,
-          budget,
-          maxByteCount - usedByteCount + digest.getByteCount(),
-          row -> collector.addInsertedRow(entry.getKey(), row),
-          hashes -> collector.addDeletedRow(entry.getKey(), hashes));
+      entry.setValue(
+          digest.scanChanges(
+              session, budget, maxByteCount - usedByteCount + digest.getByteCount(), collector));
     }
     List.copyOf(collector.changesByTable.keySet())
         .forEach(tableIndex -> deleteChildRows(tableIndex, collector, new BitSet()));
@@ -88,7 +91,7 @@ final class DatabaseDigest {
         });
   }
 
-  private static final class ChangeCollector {
+  private static final class ChangeCollector implements TableDigest.ChangeListener {
     final Map<Integer, TableChanges> changesByTable = new HashMap<>();
     long rowCount;
     long insertedByteCount;
@@ -97,7 +100,8 @@ final class DatabaseDigest {
       return rowCount > MAX_CHANGED_ROW_COUNT || insertedByteCount > MAX_INSERTED_BYTES;
     }
 
-    void addInsertedRow(int tableIndex, Row row) {
+    @Override
+    public void addInsertedRow(int tableIndex, Row row) {
       if (!isFull()) {
         rowCount++;
         insertedByteCount += MemoryEstimates.estimateBytes(row);
@@ -105,7 +109,8 @@ final class DatabaseDigest {
       }
     }
 
-    void addDeletedRow(int tableIndex, char[] hashes) {
+    @Override
+    public void addDeletedRow(int tableIndex, char[] hashes) {
       if (!isFull()) {
         rowCount++;
         getChanges(tableIndex).deletedRows().add(hashes);

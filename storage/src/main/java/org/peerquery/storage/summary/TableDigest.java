@@ -3,8 +3,12 @@ package org.peerquery.storage.summary;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +17,7 @@ import org.peerquery.record.TableChanges;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Leaf;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
@@ -20,7 +25,8 @@ import org.peerquery.storage.scheduler.WorkBudget;
 /**
  * A hash of each stored row of one SQLite table, by which a later scan finds the changed rows, and
  * the {@linkplain TableChanges#hashCell hashes of its cells}, which describe it once it is deleted.
- * Not thread-safe.
+ * Where the table's {@link Leaf leaves} can be compared, a scan reads only the changed ones.
+ * Immutable once it is returned.
  */
 final class TableDigest {
   /** Random, so that no row can be chosen to collide with another. */
@@ -31,82 +37,134 @@ final class TableDigest {
 
   private static final int CELLS_PER_WORK_UNIT = 4;
 
+  /** The read of each run of changed leaves skips all rows before it. */
+  private static final int MAX_RUN_COUNT = 16;
+
+  /** Receives the differences between two states. An update is a deletion and an insertion. */
+  interface ChangeListener {
+    void addInsertedRow(int tableIndex, Row row);
+
+    void addDeletedRow(int tableIndex, char[] cellHashes);
+  }
+
+  /**
+   * Consecutive rows of a new state.
+   *
+   * @param earlierRow the index of the first in the earlier digest, or -1 if they must be read
+   */
+  private record Run(int earlierRow, int rowCount) {}
+
   private final PublishedTable table;
   private final int columnCount;
+
+  /** Empty if they are unknown. Otherwise the rows are in their order. */
+  private final List<Leaf> leaves;
+
   private long[] rowHashes = new long[0];
   private char[] cellHashes = new char[0];
   private int rowCount;
 
+  /** Creates the digest of a table without rows. */
   TableDigest(PublishedTable table) {
+    this(table, List.of());
+  }
+
+  private TableDigest(PublishedTable table, List<Leaf> leaves) {
     this.table = table;
     this.columnCount = table.columns().size();
+    this.leaves = leaves;
   }
 
   long getByteCount() {
-    return (long) rowCount * (BYTES_PER_ROW + Character.BYTES * columnCount);
+    return countBytes(rowCount);
   }
 
   /**
-   * Scans the open snapshot, and reports how it differs from the previous one. An update is a
-   * deletion and an insertion. After an exception the digest describes no state.
+   * Returns the digest of the open snapshot, and reports how that differs from this one.
    *
-   * @throws WorkBudget.StoppedException at the row limit if the digest exceeds {@code maxByteCount}
+   * @throws WorkBudget.StoppedException at the row limit if it exceeds {@code maxByteCount}
    */
-  void scanChanges(
-      Session session,
-      WorkBudget budget,
-      long maxByteCount,
-      Consumer<Row> insertionListener,
-      Consumer<char[]> deletionListener)
+  TableDigest scanChanges(
+      Session session, WorkBudget budget, long maxByteCount, ChangeListener listener)
       throws SQLException {
-    UnseenRows unseen = new UnseenRows();
-    BitSet columns = TableScan.selectAllColumns(table);
-    HashStream64 stream = Hashing.komihash5_0(SEED).hashStream();
-    try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN)) {
-      while (cursor.advanceRow()) {
-        budget.chargeRows(1 + columnCount / CELLS_PER_WORK_UNIT);
-        @Nullable Object[] cells = TableScan.readCells(cursor, table, columns);
-        long hash = hashStoredCells(cells, stream, budget);
-        if (!unseen.removeRow(hash)) {
-          Row row = table.convertRow(cells);
-          appendRow(hash, row);
-          if (getByteCount() > maxByteCount) {
-            throw budget.stopAtRowLimit();
-          }
-          insertionListener.accept(row);
-        }
-      }
+    List<Leaf> nextLeaves = session.listLeaves(table, budget);
+    if (leaves.equals(nextLeaves) && !leaves.isEmpty()) {
+      return this;
     }
-    for (int row = unseen.rows.length() - 1; row >= 0; row = unseen.rows.previousSetBit(row - 1)) {
-      deletionListener.accept(copyCellHashes(row));
-      rowHashes[row] = rowHashes[--rowCount];
-      System.arraycopy(
-          cellHashes, rowCount * columnCount, cellHashes, row * columnCount, columnCount);
+    Scan scan = new Scan(nextLeaves, session, budget, maxByteCount, listener);
+    if (nextLeaves == null) {
+      scan.indexUnseenRows();
+      scan.readRows(Probe.SCAN);
+    } else {
+      scan.readRuns(listRuns(nextLeaves));
     }
+    scan.unseenRows.stream().forEach(row -> listener.addDeletedRow(table.index(), copyCells(row)));
+    return scan.next;
   }
 
   /** Passes {@code listener} the cell hashes of each row that has one of {@code hashes} there. */
   void visitRows(int column, BitSet hashes, Consumer<char[]> listener) {
     for (int row = 0; row < rowCount; row++) {
       if (hashes.get(cellHashes[row * columnCount + column])) {
-        listener.accept(copyCellHashes(row));
+        listener.accept(copyCells(row));
       }
     }
   }
 
-  private char[] copyCellHashes(int row) {
+  private List<Run> listRuns(List<Leaf> nextLeaves) {
+    Map<Leaf, Integer> firstRows = HashMap.newHashMap(leaves.size());
+    int firstRow = 0;
+    for (Leaf leaf : leaves) {
+      firstRows.put(leaf, firstRow);
+      firstRow += leaf.rowCount();
+    }
+    List<Run> runs = new ArrayList<>();
+    for (Leaf leaf : nextLeaves) {
+      int earlierRow = firstRows.getOrDefault(leaf, -1);
+      int earlierCount =
+          earlierRow < 0 && !runs.isEmpty() && runs.getLast().earlierRow < 0
+              ? runs.removeLast().rowCount
+              : 0;
+      runs.add(new Run(earlierRow, Math.addExact(earlierCount, leaf.rowCount())));
+    }
+    return runs.stream().filter(run -> run.earlierRow < 0).count() <= MAX_RUN_COUNT
+        ? runs
+        : List.of(new Run(-1, runs.stream().mapToInt(Run::rowCount).sum()));
+  }
+
+  private long countBytes(long countedRows) {
+    return countedRows * (BYTES_PER_ROW + Character.BYTES * columnCount);
+  }
+
+  private char[] copyCells(int row) {
     return Arrays.copyOfRange(cellHashes, row * columnCount, (row + 1) * columnCount);
   }
 
-  private void appendRow(long hash, Row row) {
-    if (rowCount == rowHashes.length) {
-      rowHashes = Arrays.copyOf(rowHashes, rowCount + rowCount / 4 + 16);
+  private void ensureCapacity(int capacity) {
+    if (capacity > rowHashes.length) {
+      rowHashes = Arrays.copyOf(rowHashes, Math.max(capacity, rowCount + rowCount / 4));
       cellHashes = Arrays.copyOf(cellHashes, rowHashes.length * columnCount);
     }
+  }
+
+  private void appendRow(long hash, Row row) {
+    ensureCapacity(rowCount + 1);
     for (int column = 0; column < columnCount; column++) {
       cellHashes[rowCount * columnCount + column] = TableChanges.hashCell(row.get(column));
     }
     rowHashes[rowCount++] = hash;
+  }
+
+  private void appendRows(TableDigest source, int firstRow, int count) {
+    ensureCapacity(rowCount + count);
+    System.arraycopy(source.rowHashes, firstRow, rowHashes, rowCount, count);
+    System.arraycopy(
+        source.cellHashes,
+        firstRow * columnCount,
+        cellHashes,
+        rowCount * columnCount,
+        count * columnCount);
+    rowCount += count;
   }
 
   private static long hashStoredCells(
@@ -129,25 +187,97 @@ final class TableDigest {
     return stream.getAsLong();
   }
 
-  /** The earlier rows that a scan has not met yet, as a multiset of chained buckets. */
-  private final class UnseenRows {
-    final BitSet rows = new BitSet(rowCount);
+  /** Builds the next digest. Used once. */
+  private final class Scan {
+    final TableDigest next;
 
-    /** Both hold 1 plus the index of a row, or 0 at the end of a chain. */
-    private final int[] firstRows = new int[Integer.highestOneBit(rowCount | 1)];
+    /** The earlier rows that the new state has not shown yet. */
+    final BitSet unseenRows = new BitSet(rowCount);
+
+    private final Session session;
+    private final WorkBudget budget;
+    private final long maxByteCount;
+    private final ChangeListener listener;
+
+    /** The chained buckets of {@code unseenRows}: 1 plus the index of a row, or 0 at the end. */
+    private int[] firstRows = new int[1];
 
     private final int[] nextRows = new int[rowCount];
 
-    UnseenRows() {
-      rows.set(0, rowCount);
-      for (int row = rowCount - 1; row >= 0; row--) {
+    Scan(
+        @Nullable List<Leaf> nextLeaves,
+        Session session,
+        WorkBudget budget,
+        long maxByteCount,
+        ChangeListener listener) {
+      this.next = new TableDigest(table, nextLeaves == null ? List.of() : nextLeaves);
+      this.session = session;
+      this.budget = budget;
+      this.maxByteCount = maxByteCount;
+      this.listener = listener;
+      unseenRows.set(0, rowCount);
+    }
+
+    void readRuns(List<Run> runs) throws SQLException {
+      int totalCount = runs.stream().mapToInt(Run::rowCount).sum();
+      checkSize(totalCount);
+      next.ensureCapacity(totalCount);
+      runs.stream()
+          .filter(run -> run.earlierRow >= 0)
+          .forEach(run -> unseenRows.clear(run.earlierRow, run.earlierRow + run.rowCount));
+      indexUnseenRows();
+      for (Run run : runs) {
+        if (run.earlierRow >= 0) {
+          next.appendRows(TableDigest.this, run.earlierRow, run.rowCount);
+        } else {
+          readRows(
+              new Probe(
+                  Probe.Kind.ROW_POSITIONS, 0, List.of((long) run.rowCount, (long) next.rowCount)));
+        }
+      }
+      if (next.rowCount != totalCount) {
+        throw new Session.RewrittenException();
+      }
+    }
+
+    void indexUnseenRows() {
+      firstRows = new int[Integer.highestOneBit(unseenRows.cardinality() | 1)];
+      for (int row = unseenRows.length() - 1; row >= 0; row = unseenRows.previousSetBit(row - 1)) {
         int bucket = (int) rowHashes[row] & (firstRows.length - 1);
         nextRows[row] = firstRows[bucket];
         firstRows[bucket] = row + 1;
       }
     }
 
-    boolean removeRow(long hash) {
+    void readRows(Probe probe) throws SQLException {
+      BitSet columns = TableScan.selectAllColumns(table);
+      HashStream64 stream = Hashing.komihash5_0(SEED).hashStream();
+      try (Cursor cursor = session.openCursor(table, columns, probe)) {
+        while (cursor.advanceRow()) {
+          budget.chargeRows(1 + columnCount / CELLS_PER_WORK_UNIT);
+          checkSize(next.rowCount + 1);
+          @Nullable Object[] cells = TableScan.readCells(cursor, table, columns);
+          long hash = hashStoredCells(cells, stream, budget);
+          int earlierRow = removeUnseenRow(hash);
+          if (earlierRow >= 0) {
+            next.appendRows(TableDigest.this, earlierRow, 1);
+          } else {
+            Row row = table.convertRow(cells);
+            next.appendRow(hash, row);
+            listener.addInsertedRow(table.index(), row);
+          }
+        }
+      }
+    }
+
+    private void checkSize(int nextRowCount) {
+      if (countBytes(nextRowCount) > maxByteCount) {
+        throw budget.stopAtRowLimit();
+      }
+    }
+
+    /** Returns the index of an unseen row with {@code hash}, or -1. */
+    private int removeUnseenRow(long hash) {
       int bucket = (int) hash & (firstRows.length - 1);
       int previous = -1;
       for (int row = firstRows[bucket] - 1; row >= 0; row = nextRows[row] - 1) {
@@ -157,12 +287,12 @@ final class TableDigest {
           } else {
             nextRows[previous] = nextRows[row];
           }
-          rows.clear(row);
-          return true;
+          unseenRows.clear(row);
+          return row;
         }
         previous = row;
       }
-      return false;
+      return -1;
     }
   }
 }

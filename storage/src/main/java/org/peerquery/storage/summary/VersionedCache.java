@@ -187,6 +187,9 @@ public final class VersionedCache {
     Contents scanned = null;
     try {
       scanned = scanner.scanDatabase(previous);
+      if (scanned != null && scanned.summary.getFilterCount() > 0) {
+        saveSummary(scanned);
+      }
     } finally {
       List<Runnable> waiters;
       synchronized (this) {
@@ -197,9 +200,6 @@ public final class VersionedCache {
       }
       counters.addCount(Counter.CHANGE_SCANS, 1);
       waiters.forEach(Runnable::run);
-    }
-    if (scanned != null && scanned.summary.getFilterCount() > 0) {
-      saveSummary(scanned);
     }
   }
 

@@ -6,17 +6,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Leaf;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.SlowAccess;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Observation;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.scheduler.WorkBudget;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 
@@ -213,6 +216,19 @@ public final class OptimisticSession implements Session {
   @Override
   public boolean hasRowIds(PublishedTable table) throws SQLException {
     return getReader().hasRowIds(table);
+  }
+
+  /** The file lacks the commits that are in the log. */
+  @Override
+  public @Nullable List<Leaf> listLeaves(PublishedTable table, WorkBudget budget)
+      throws SQLException {
+    Version read = version;
+    return reader != immutable || read == null
+        ? null
+        : immutable.listLeaves(
+            table,
+            (offset, buffer) -> watch.readContent(read.database().fileKey(), offset, buffer),
+            budget);
   }
 
   @Override

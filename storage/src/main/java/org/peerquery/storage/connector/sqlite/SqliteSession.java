@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -15,8 +16,11 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Leaf;
 import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
+import org.peerquery.storage.scheduler.WorkBudget;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
@@ -143,17 +147,34 @@ final class SqliteSession implements AutoCloseable {
     return statement;
   }
 
-  /** A column with that name would hide the row id. */
+  /** A column with that name would hide the row id. Requires a table that is not volatile. */
   boolean hasRowIds(PublishedTable table) throws SQLException {
     return !Jdbc.queryRows(
             getConnection(),
             """
-            SELECT 1 FROM pragma_table_list t
-            WHERE schema = 'main' AND type = 'table' AND NOT wr AND format('"%w"', name) = ?
+            SELECT 1 FROM pragma_table_list(?) t WHERE schema = 'main' AND type = 'table' AND NOT wr
               AND NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE lower(name) = '_rowid_')
             """,
-            table.fromSql())
+            getName(table))
         .isEmpty();
+  }
+
+  /** See {@link Session#listLeaves}. A column can be read by a subquery on other rows. */
+  @Nullable List<Leaf> listLeaves(
+      PublishedTable table, LeafReader.FileReader content, WorkBudget budget) throws SQLException {
+    boolean isReadable =
+        table.columns().stream().noneMatch(column -> column.stored().readSql().contains("SELECT"))
+            && hasRowIds(table)
+            && Jdbc.queryRows(getConnection(), "SELECT 1 FROM pragma_table_list('dbstat')")
+                .isEmpty();
+    return isReadable
+        ? LeafReader.readLeaves(getConnection(), getName(table), content, budget)
+        : null;
+  }
+
+  private static String getName(PublishedTable table) {
+    String quoted = table.fromSql();
+    return quoted.substring(1, quoted.length() - 1).replace("\"\"", "\"");
   }
 
   static boolean isLockConflict(SQLException failure) {
