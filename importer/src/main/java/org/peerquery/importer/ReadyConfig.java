@@ -30,7 +30,7 @@ public final class ReadyConfig {
 
         %s
         %s
-        # A heading belongs to the record of the row that it describes.
+        # Each row of a main table is a record, even if two have the same cells. Its headings belong to it.
         records:
         %s
         links:
@@ -50,9 +50,10 @@ public final class ReadyConfig {
             formatEach(
                 tables,
                 table ->
-                    formatEach(
-                        table.listHeadingTables(),
-                        name -> "  %s: %s\n".formatted(name, table.getReferenceName()))),
+                    "  %s: id\n".formatted(table.getName())
+                        + formatEach(
+                            table.listHeadingTables(),
+                            name -> "  %s: %s\n".formatted(name, table.getReferenceName()))),
             formatEach(tables, table -> "  %s: \"{url}\"\n".formatted(table.getName())),
             formatEach(tables, ReadyConfig::formatSearches));
   }

@@ -59,7 +59,7 @@ final class ColumnMeanings {
   record Guess(Set<Meaning> meanings, int extraWordCount) {}
 
   private final Map<String, List<Row>> samples;
-  private final Map<Table, List<Guess>> guessesByTable = new IdentityHashMap<>();
+  private final IdentityHashMap<Table, List<Guess>> guessesByTable = new IdentityHashMap<>();
 
   private ColumnMeanings(Map<String, List<Row>> samples) {
     this.samples = samples;
@@ -71,7 +71,7 @@ final class ColumnMeanings {
         rows.openReader(peer, layout, Deadline.afterMillis(SAMPLE_TIMEOUT_MILLIS));
     Map<String, CompletableFuture<List<Row>>> replies = new HashMap<>();
     layout.tables().stream()
-        .sorted(Comparator.comparing(table -> -table.columns().size()))
+        .sorted(Comparator.comparingInt(table -> -table.columns().size()))
         .limit(MAX_SAMPLED_TABLES)
         .forEach(
             table -> {

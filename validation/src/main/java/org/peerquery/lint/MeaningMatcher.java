@@ -123,7 +123,7 @@ record MeaningMatcher(ColumnMeanings source, ColumnMeanings target) {
         .boxed()
         .sorted(
             Comparator.comparing((Integer index) -> from.columns().get(index).type() != type)
-                .thenComparing(index -> guesses.get(index).extraWordCount()))
+                .thenComparingInt(index -> guesses.get(index).extraWordCount()))
         .map(from.columns()::get)
         .filter(column -> !usedColumns.contains(column) && mayHoldValue(from, column))
         .findFirst()
@@ -139,7 +139,7 @@ record MeaningMatcher(ColumnMeanings source, ColumnMeanings target) {
   private static List<Integer> sortByExtraWords(List<Guess> guesses) {
     return IntStream.range(0, guesses.size())
         .boxed()
-        .sorted(Comparator.comparing(index -> guesses.get(index).extraWordCount()))
+        .sorted(Comparator.comparingInt(index -> guesses.get(index).extraWordCount()))
         .toList();
   }
 }

@@ -84,6 +84,15 @@ class WorkbookImportTest extends ImportFixture {
   }
 
   @Test
+  void readsARowThatIsWiderThanTheFirstWithoutAHeader() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Mill");
+    addRow(sheet, 1, "Pond", "Uster");
+    runImport(saveWorkbook(), "--no-header");
+    assertThat(queryCatalog("SELECT * FROM photos")).containsExactly("Mill|null", "Pond|Uster");
+  }
+
+  @Test
   void refusesAFileThatIsNoWorkbook() throws Exception {
     assertThat(runFailingImport(writeFile("photos.xlsx", "title\nMill\n")))
         .contains("photos.xlsx: the workbook cannot be read");

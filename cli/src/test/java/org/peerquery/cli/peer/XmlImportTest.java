@@ -2,6 +2,7 @@ package org.peerquery.cli.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,7 +152,9 @@ class XmlImportTest extends ImportFixture {
     runImport(
         Files.write(
             directory.resolve("letters.txt"),
-            text.replace("UTF-8", encoding).replace("Gauss", "Gauß").getBytes(encoding)));
+            text.replace("UTF-8", encoding)
+                .replace("Gauss", "Gauß")
+                .getBytes(Charset.forName(encoding))));
     assertThat(queryCatalog("SELECT id, title, date, url FROM letter"))
         .containsExactly(
             "astronomers.1|Carl Friedrich Gauß → Wilhelm Olbers|1802-01-18|https://edition.example.org/letters/1",

@@ -3,6 +3,7 @@ package org.peerquery.importer.spreadsheet;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -34,6 +35,7 @@ final class CsvFile {
   private final boolean isDelimiterUnknown;
 
   private final CsvRow header;
+  private final int maxColumnCount;
 
   CsvFile(RowParser parser, ImportOptions options) throws IOException, SQLException {
     this.options = options;
@@ -64,6 +66,25 @@ final class CsvFile {
       throw createError(header.line(), "the header has more than " + MAX_COLUMNS + " columns.");
     }
     checkQuotes(header);
+    this.maxColumnCount =
+        isHeaderAssumed() ? header.cells().size() : Math.min(countFields(), MAX_COLUMNS);
+  }
+
+  /** A sheet's first row does not show its empty last cells. */
+  private int countFields() throws IOException, SQLException {
+    IntSummaryStatistics counts = new IntSummaryStatistics();
+    counts.accept(header.fieldCount());
+    if (!parser.isDelimited()) {
+      parser.parseRows(
+          delimiter,
+          header.line(),
+          row -> {
+            counts.accept(row.fieldCount());
+            return true;
+          },
+          _ -> {});
+    }
+    return counts.getMax();
   }
 
   RowParser getParser() {
@@ -90,7 +111,7 @@ final class CsvFile {
 
   /** Includes the unnamed last columns, unless the header is assumed. */
   int getMaxColumnCount() {
-    return isHeaderAssumed() ? header.cells().size() : Math.min(header.fieldCount(), MAX_COLUMNS);
+    return maxColumnCount;
   }
 
   /** Visits the records, and reports the bytes read so far. */

@@ -72,22 +72,17 @@ final class SheetParser implements RowParser {
   public void parseRows(char delimiter, long firstLine, RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     long line = 0;
-    int columnCount = 0;
     try (XmlReader reader =
         new XmlReader(new ProgressStream(part.getInputStream(), progress), getOrigin(), notes)) {
       while (reader.nextChild()) {
-        if (reader.getName().equals("dimension")) {
-          String range = reader.readElement().getAttribute("ref");
-          columnCount = new CellAddress(range.substring(range.indexOf(':') + 1)).getColumn() + 1;
-        } else if (reader.getName().equals("sheetData")) {
+        if (reader.getName().equals("sheetData")) {
           while (reader.nextChild()) {
             XmlElement row = reader.readElement();
             String number = row.getAttribute("r");
             line = number.isEmpty() ? line + 1 : Long.parseLong(number);
             List<String> cells = line < firstLine ? List.of() : readCells(row, line);
             if (!cells.isEmpty()
-                && !visitor.visitRow(
-                    new CsvRow(line, cells, Math.max(columnCount, cells.size()), List.of(), 0))) {
+                && !visitor.visitRow(new CsvRow(line, cells, cells.size(), List.of(), 0))) {
               return;
             }
           }
