@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
@@ -48,6 +49,12 @@ final class KeptSearch {
   /** By column and peer index, the result of {@link SourceFinder#findSources}. */
   private final Map<Integer, List<@Nullable List<CellSource>>> sourcesByColumn =
       new ConcurrentHashMap<>(2);
+
+  /** The same for the reused subqueries, until a query filters the column. */
+  private final Map<Integer, List<@Nullable List<CellSource>>> reusedSources =
+      new ConcurrentHashMap<>(0);
+
+  private final ContextSlot contextSlot = new ContextSlot();
 
   private final Set<String> lateLimitedPeers = ConcurrentHashMap.newKeySet(0);
   private final AtomicInteger goalCount = new AtomicInteger();
@@ -142,7 +149,21 @@ final class KeptSearch {
       return null;
     }
     LazySubquery body = ((LazySubquery) subquery.body()).moveToSearch(this, peerIndex);
-    return body == null ? null : addSubquery(peerIndex, subquery.getWitnessPath(), body);
+    if (body == null) {
+      return null;
+    }
+    BiConsumer<Integer, List<@Nullable List<CellSource>>> copier =
+        (column, sources) ->
+            reusedSources
+                .computeIfAbsent(column, _ -> createSourceList())
+                .set(peerIndex, sources.get(earlierIndex));
+    earlier.reusedSources.forEach(copier);
+    earlier.sourcesByColumn.forEach(copier);
+    return addSubquery(peerIndex, subquery.getWitnessPath(), body);
+  }
+
+  private List<@Nullable List<CellSource>> createSourceList() {
+    return new ArrayList<>(Collections.nCopies(subqueries.length, null));
   }
 
   private static List<@Nullable Transition> listStoredTransitions(
@@ -160,7 +181,7 @@ final class KeptSearch {
    * If the result is incomplete, the peer is among the {@link #getLateLimitedPeers} from now on.
    */
   SubqueryBuilder.StoredGoals findStoredGoals(int peerIndex) {
-    SearchContext context = createContext();
+    SearchContext context = acquireContext();
     SubqueryBuilder builder = new SubqueryBuilder(trace, peerIndex, context);
     if (selection != null) {
       builder.selectColumns(selection);
@@ -179,7 +200,9 @@ final class KeptSearch {
       builder.skipGoals();
     }
     SubqueryBuilder.StoredGoals goals = builder.listGoals();
-    if (!goals.isComplete()) {
+    if (goals.isComplete()) {
+      contextSlot.putContext(context);
+    } else {
       lateLimitedPeers.add(getPeerName(peerIndex));
     }
     recordGoals(goals.paths().size());
@@ -220,17 +243,20 @@ final class KeptSearch {
   }
 
   private List<@Nullable List<CellSource>> findSources(int column) {
-    SearchContext context = createContext();
+    SearchContext context = acquireContext();
     SourceFinder finder = new SourceFinder(trace, column, context);
+    List<@Nullable List<CellSource>> reused = reusedSources.remove(column);
     List<@Nullable List<CellSource>> sources =
-        new ArrayList<>(Collections.nCopies(subqueries.length, null));
+        reused == null ? createSourceList() : new ArrayList<>(reused);
     try {
       return context.callMetered(
           () -> {
             for (int peerIndex = 0; peerIndex < subqueries.length; peerIndex++) {
-              sources.set(
-                  peerIndex, subqueries[peerIndex] == null ? null : finder.findSources(peerIndex));
+              if (subqueries[peerIndex] != null && sources.get(peerIndex) == null) {
+                sources.set(peerIndex, finder.findSources(peerIndex));
+              }
             }
+            contextSlot.putContext(context);
             return sources;
           });
     } catch (WorkMeter.DeadlineException e) {
@@ -241,9 +267,12 @@ final class KeptSearch {
 
   /** Returns whether an edge to stored rows alone gives its source a goal. */
   boolean passesGoal(CompiledGraph.Edge edge) {
+    SearchContext context = acquireContext();
     try {
-      return new SubqueryBuilder(trace, edge.source().getPeerIndex(), createContext())
-          .passesGoal(edge);
+      boolean passes =
+          new SubqueryBuilder(trace, edge.source().getPeerIndex(), context).passesGoal(edge);
+      contextSlot.putContext(context);
+      return passes;
     } catch (WorkMeter.DeadlineException e) {
       return true;
     }
@@ -259,9 +288,15 @@ final class KeptSearch {
             columnCount);
   }
 
-  private SearchContext createContext() {
-    return new SearchContext(
-        trace.getGraph(), columnCount, strictColumns, Deadline.afterMillis(STEP_TIMEOUT_MILLIS));
+  /** A context whose work was aborted must not go back to {@link #contextSlot}. */
+  private SearchContext acquireContext() {
+    Deadline deadline = Deadline.afterMillis(STEP_TIMEOUT_MILLIS);
+    SearchContext context = contextSlot.takeContext();
+    if (context == null) {
+      return new SearchContext(trace.getGraph(), columnCount, strictColumns, deadline);
+    }
+    context.setAbortDeadline(deadline);
+    return context;
   }
 
   private String getPeerName(int peerIndex) {

@@ -1,7 +1,6 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ final class SourceFinder {
   private final SearchTrace trace;
   private final SearchContext context;
   private final int column;
-  private final BitSet projectionIds;
 
   /** By node, the features that have the column. */
   private final @Nullable FeatureTable[] tablesByNode;
@@ -32,13 +30,10 @@ final class SourceFinder {
   /** Peers of the same layout share their lists, which keeps a screen in the processor's cache. */
   private final Map<List<CellSource>, List<CellSource>> lists = new HashMap<>();
 
-  /** {@code context} must be unused. */
   SourceFinder(SearchTrace trace, int column, SearchContext context) {
     this.trace = trace;
     this.column = column;
     this.context = context;
-    context.importProjections(trace);
-    projectionIds = trace.getGoals().findProjections(column);
     tablesByNode = new FeatureTable[trace.getGraph().getNodeCount()];
   }
 
@@ -72,11 +67,7 @@ final class SourceFinder {
     FeatureTable table = tablesByNode[node.getIndex()];
     if (table == null) {
       table = context.createTable(trace.getGraph().getPeer(node.getPeerIndex()).getFactors());
-      for (int entry : trace.listEntries(node)) {
-        if (trace.isKept(entry)) {
-          trace.getGoals().restoreFeatures(trace.getGoalPosition(entry), projectionIds, table);
-        }
-      }
+      trace.restoreFeatures(node, column, table);
       tablesByNode[node.getIndex()] = table;
     }
     return table;

@@ -27,14 +27,10 @@ public final class GoalProjector {
   private final FeatureTable table;
   private final Workspace workspace;
 
-  /**
-   * By the ids of a wide feature, the number from 1 in {@code results} of the union that it
-   * becomes.
-   */
-  private final SmallMap resultNumbers = new SmallMap();
+  /** The block of the node, and for each of its features the union that it becomes. */
+  private final int[] block;
 
-  private final List<int[]> results = new ArrayList<>();
-  private int[] wideIds = {};
+  private final int[] @Nullable [] results;
 
   /** The features of each goal that was returned, as a bit set, if they are among the first 64. */
   private long[] signatures = new long[16];
@@ -47,8 +43,14 @@ public final class GoalProjector {
 
   /** The results are features of {@code table}, which is over the factors of the node. */
   public GoalProjector(
-      GoalStore goals, ColumnSelection selection, FeatureTable table, Workspace workspace) {
+      GoalStore goals,
+      int nodeIndex,
+      ColumnSelection selection,
+      FeatureTable table,
+      Workspace workspace) {
     this.goals = goals;
+    block = goals.getBlock(nodeIndex);
+    results = new int[GoalStore.countFeatures(block)][];
     this.selection = selection;
     this.table = table;
     this.workspace = workspace;
@@ -58,14 +60,12 @@ public final class GoalProjector {
    * Returns the narrow goals of the wide goal at {@code position}, or null if they are too many.
    * Omits those that an earlier result obviously contains.
    */
-  public @Nullable List<int[]> projectGoal(int position) {
-    if (wideIds.length < 2 * goals.countWords(position)) {
-      wideIds = new int[4 * goals.countWords(position)];
-    }
-    int featureCount = goals.readFeatureIds(position, wideIds);
+  public @Nullable List<int[]> projectGoal(long position) {
+    int[] wideGoal = goals.listFeatures(position);
+    int featureCount = wideGoal.length;
     long missingColumns = selection.getNeededColumns();
-    for (int index = 0; index < featureCount; index++) {
-      missingColumns &= ~goals.getProjection(wideIds[2 * index + 1]).getColumns();
+    for (int index = 0; index < featureCount && missingColumns != 0; index++) {
+      missingColumns &= ~goals.getProjection(block, wideGoal[index]).getColumns();
     }
     if (missingColumns != 0) {
       return List.of();
@@ -73,7 +73,7 @@ public final class GoalProjector {
     int[][] choices = new int[featureCount][];
     int resultCount = 1;
     for (int index = 0; index < featureCount; index++) {
-      choices[index] = getResults(wideIds[2 * index], wideIds[2 * index + 1]);
+      choices[index] = getResults(wideGoal[index]);
       resultCount *= choices[index].length;
       if (resultCount > MAX_RESULT_COUNT) {
         return null;
@@ -134,13 +134,15 @@ public final class GoalProjector {
     return true;
   }
 
-  private int[] getResults(int factorId, int projectionId) {
-    int number = resultNumbers.get(factorId, projectionId);
-    if (number == SmallMap.ABSENT) {
-      results.add(projectFeature(factorId, goals.getProjection(projectionId)));
-      number = resultNumbers.put(factorId, projectionId, results.size());
+  private int[] getResults(int wideFeature) {
+    int[] known = results[wideFeature];
+    if (known == null) {
+      known =
+          projectFeature(
+              GoalStore.getFactorId(block, wideFeature), goals.getProjection(block, wideFeature));
+      results[wideFeature] = known;
     }
-    return results.get(number - 1);
+    return known;
   }
 
   private int[] projectFeature(int factorId, Projection wide) {

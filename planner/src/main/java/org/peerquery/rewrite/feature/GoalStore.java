@@ -1,72 +1,91 @@
 package org.peerquery.rewrite.feature;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
+import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.factor.FactoredGoal;
 
 /**
- * Goals of one search without their tables, as a cached plan keeps them: four bytes for each
- * feature, and no pointers. A goal is named by its position. Immutable once finished.
+ * Goals of one search without their tables, as a cached plan keeps them. Immutable.
+ *
+ * <p>The goals at a node are many combinations of few features. So a node's <i>block</i> lists the
+ * ids of its features, and then each goal as a bit set of them. A goal is named by its {@link
+ * #getPosition position}.
  */
 public final class GoalStore {
-  /** A feature is one word if its ids fit. Otherwise it is the inverted factor id and another. */
-  private static final int PROJECTION_BITS = 14;
+  // The fields of a block.
+  private static final int FEATURE_COUNT = 0;
 
+  /** 1 if the ids of each feature fit one word, and otherwise 2. */
+  private static final int WORDS_PER_FEATURE = 1;
+
+  private static final int FEATURES = 2;
+
+  private static final int PROJECTION_BITS = 14;
   private static final int FACTOR_BITS = Integer.SIZE - 1 - PROJECTION_BITS;
   private static final int PROJECTION_BYTES = 160;
+  private static final int BLOCK_BYTES = 20;
 
-  /** Each goal is its count of further words, and those. */
-  private int[] words;
+  public static final int[] EMPTY_BLOCK = {0, 1};
 
-  private int length;
-  private Projection[] projections = {};
+  private final int[][] blocks;
+  private final Projection[] projections;
 
-  public GoalStore(int capacity) {
-    words = new int[capacity];
+  /** Takes ownership of {@code blocks}, by node, whose projections are those of {@code table}. */
+  public GoalStore(int[][] blocks, ProjectionTable table) {
+    this.blocks = blocks;
+    projections = table.listProjections();
   }
 
-  /** Returns the position of {@code goal}. */
-  public int addGoal(FeatureTable table, int[] goal) {
-    reserveWords(1 + 2 * goal.length);
-    int position = length++;
-    for (int feature : goal) {
-      int factorId = table.getFactorId(feature);
-      int projectionId = table.getProjectionId(feature);
-      if (factorId >> FACTOR_BITS == 0 && projectionId >> PROJECTION_BITS == 0) {
-        words[length++] = factorId << PROJECTION_BITS | projectionId;
-      } else {
-        words[length++] = ~factorId;
-        words[length++] = projectionId;
+  /** Returns the block of {@code goals}, which are features of {@code table}. */
+  public static int[] encodeBlock(FeatureTable table, List<int[]> goals) {
+    // One more than the index of each feature in the block, or 0.
+    int[] numbers = new int[table.getSize()];
+    int featureCount = 0;
+    int excessBits = 0;
+    for (int[] goal : goals) {
+      for (int feature : goal) {
+        if (numbers[feature] == 0) {
+          numbers[feature] = ++featureCount;
+          excessBits |= table.getFactorId(feature) >> FACTOR_BITS;
+          excessBits |= table.getProjectionId(feature) >> PROJECTION_BITS;
+        }
       }
     }
-    words[position] = length - position - 1;
-    return position;
-  }
-
-  /** Adds a goal of {@code other}, whose projections must have the same ids as those here. */
-  public int copyGoal(GoalStore other, int position) {
-    int wordCount = other.countWords(position);
-    reserveWords(wordCount);
-    System.arraycopy(other.words, position, words, length, wordCount);
-    length += wordCount;
-    return length - wordCount;
-  }
-
-  /** Returns the capacity that a goal takes. */
-  public int countWords(int position) {
-    return 1 + words[position];
-  }
-
-  private void reserveWords(int count) {
-    if (length + count > words.length) {
-      words = Arrays.copyOf(words, 2 * (length + count));
+    int wordsPerFeature = excessBits == 0 ? 1 : 2;
+    int wordsPerGoal = Math.ceilDiv(featureCount, Integer.SIZE);
+    int start = FEATURES + wordsPerFeature * featureCount;
+    int[] block = new int[start + wordsPerGoal * goals.size()];
+    block[FEATURE_COUNT] = featureCount;
+    block[WORDS_PER_FEATURE] = wordsPerFeature;
+    for (int feature = 0; feature < numbers.length; feature++) {
+      int word = FEATURES + wordsPerFeature * (numbers[feature] - 1);
+      if (numbers[feature] != 0 && wordsPerFeature == 1) {
+        block[word] =
+            table.getFactorId(feature) << PROJECTION_BITS | table.getProjectionId(feature);
+      } else if (numbers[feature] != 0) {
+        block[word] = table.getFactorId(feature);
+        block[word + 1] = table.getProjectionId(feature);
+      }
     }
+    for (int[] goal : goals) {
+      for (int feature : goal) {
+        block[start + (numbers[feature] - 1) / Integer.SIZE] |= 1 << (numbers[feature] - 1);
+      }
+      start += wordsPerGoal;
+    }
+    return block;
   }
 
-  /** Ends the additions, whose projections are those of {@code table}. */
-  public void finishStore(ProjectionTable table) {
-    projections = table.listProjections();
+  /** Returns an array that another store can share, if its projections have the same ids. */
+  public int[] getBlock(int nodeIndex) {
+    return blocks[nodeIndex];
+  }
+
+  /** Returns the position of the goal with {@code goalIndex} in the block of a node. */
+  public static long getPosition(int nodeIndex, int goalIndex) {
+    return (long) nodeIndex << Integer.SIZE | goalIndex;
   }
 
   /** Gives the projections the same ids in {@code emptyTable}. */
@@ -76,79 +95,105 @@ public final class GoalStore {
     }
   }
 
-  /** Returns the ids of the projections that have {@code column}. */
-  public BitSet findProjections(int column) {
-    BitSet ids = new BitSet();
-    for (Projection projection : projections) {
-      ids.set(projection.getId(), projection.getColumnSet().get(column));
+  /** Returns the indexes of a goal's features in its block, in a new array. */
+  int[] listFeatures(long position) {
+    int[] block = blocks[(int) (position >> Integer.SIZE)];
+    int wordCount = countGoalWords(block);
+    return listBits(block, findGoal(block, (int) position), wordCount);
+  }
+
+  private static int[] listBits(int[] words, int start, int wordCount) {
+    int count = 0;
+    for (int word = 0; word < wordCount; word++) {
+      count += Integer.bitCount(words[start + word]);
     }
-    return ids;
+    int[] indexes = new int[count];
+    for (int word = 0, length = 0; word < wordCount; word++) {
+      for (int rest = words[start + word]; rest != 0; rest &= rest - 1) {
+        indexes[length++] = word * Integer.SIZE + Integer.numberOfTrailingZeros(rest);
+      }
+    }
+    return indexes;
   }
 
   /** Returns a goal as features of {@code table}, which must be over the goal's own factors. */
-  public int[] restoreGoal(int position, FeatureTable table) {
-    int[] goal = new int[words[position]];
-    int featureCount = 0;
-    for (int index = position + 1; index <= position + goal.length; index = skipFeature(index)) {
-      goal[featureCount++] = restoreFeature(index, table);
+  public int[] restoreGoal(long position, FeatureTable table) {
+    int[] block = blocks[(int) (position >> Integer.SIZE)];
+    int[] goal = listFeatures(position);
+    for (int index = 0; index < goal.length; index++) {
+      goal[index] = restoreFeature(block, goal[index], table);
     }
-    return featureCount == goal.length ? goal : Arrays.copyOf(goal, featureCount);
+    return goal;
   }
 
   /** {@code factors} must be the goal's own. */
-  public FactoredGoal restoreFactoredGoal(int position, FactorTable factors, int columnCount) {
-    // Strict columns matter only for new projections.
-    FeatureTable table =
-        new FeatureTable(new ProjectionTable(columnCount, new BitSet()), factors, 8);
-    return table.toFactoredGoal(restoreGoal(position, table));
+  public FactoredGoal restoreFactoredGoal(long position, FactorTable factors, int columnCount) {
+    int[] block = blocks[(int) (position >> Integer.SIZE)];
+    int[] goal = listFeatures(position);
+    Factor[] goalFactors = new Factor[goal.length];
+    Projection[] goalProjections = new Projection[goal.length];
+    for (int index = 0; index < goal.length; index++) {
+      goalFactors[index] = factors.getPackedFactors().getFactor(getFactorId(block, goal[index]));
+      goalProjections[index] = getProjection(block, goal[index]);
+      goal[index] = index;
+    }
+    return GoalList.joinFeatures(goal, goalFactors, goalProjections, columnCount);
   }
 
-  /** Adds to {@code table} the features of a goal that have one of {@code projectionIds}. */
-  public void restoreFeatures(int position, BitSet projectionIds, FeatureTable table) {
-    for (int index = position + 1;
-        index <= position + words[position];
-        index = skipFeature(index)) {
-      if (projectionIds.get(getProjectionId(index))) {
-        restoreFeature(index, table);
+  /** Adds to {@code table} the features with {@code column} of some goals at one node. */
+  public void restoreFeatures(int nodeIndex, int[] goalIndexes, int column, FeatureTable table) {
+    int[] block = blocks[nodeIndex];
+    int[] union = new int[countGoalWords(block)];
+    for (int goalIndex : goalIndexes) {
+      int start = findGoal(block, goalIndex);
+      for (int word = 0; word < union.length; word++) {
+        union[word] |= block[start + word];
+      }
+    }
+    for (int feature : listBits(union, 0, union.length)) {
+      if (getProjection(block, feature).findCell(column) != null) {
+        restoreFeature(block, feature, table);
       }
     }
   }
 
-  /** Writes the factor id and the projection id of each feature of a goal. Returns their count. */
-  int readFeatureIds(int position, int[] ids) {
-    int idCount = 0;
-    for (int index = position + 1;
-        index <= position + words[position];
-        index = skipFeature(index)) {
-      ids[idCount++] = getFactorId(index);
-      ids[idCount++] = getProjectionId(index);
-    }
-    return idCount / 2;
-  }
-
-  Projection getProjection(int id) {
-    return projections[id];
-  }
-
-  private int restoreFeature(int index, FeatureTable table) {
+  private int restoreFeature(int[] block, int feature, FeatureTable table) {
     return table.internFeature(
-        getFactorId(index),
-        table.getProjections().importProjection(projections[getProjectionId(index)]).getId());
+        getFactorId(block, feature),
+        table.getProjections().importProjection(getProjection(block, feature)).getId());
   }
 
-  private int getFactorId(int index) {
-    return words[index] < 0 ? ~words[index] : words[index] >> PROJECTION_BITS;
+  static int countFeatures(int[] block) {
+    return block[FEATURE_COUNT];
   }
 
-  private int getProjectionId(int index) {
-    return words[index] < 0 ? words[index + 1] : words[index] & ((1 << PROJECTION_BITS) - 1);
+  static int getFactorId(int[] block, int feature) {
+    return block[WORDS_PER_FEATURE] == 1
+        ? block[FEATURES + feature] >> PROJECTION_BITS
+        : block[FEATURES + 2 * feature];
   }
 
-  private int skipFeature(int index) {
-    return index + (words[index] < 0 ? 2 : 1);
+  Projection getProjection(int[] block, int feature) {
+    return projections[
+        block[WORDS_PER_FEATURE] == 1
+            ? block[FEATURES + feature] & ((1 << PROJECTION_BITS) - 1)
+            : block[FEATURES + 2 * feature + 1]];
+  }
+
+  private static int countGoalWords(int[] block) {
+    return (block[FEATURE_COUNT] + Integer.SIZE - 1) / Integer.SIZE;
+  }
+
+  private static int findGoal(int[] block, int goalIndex) {
+    return FEATURES
+        + block[WORDS_PER_FEATURE] * block[FEATURE_COUNT]
+        + goalIndex * countGoalWords(block);
   }
 
   public long estimateBytes() {
-    return (long) Integer.BYTES * words.length + (long) PROJECTION_BYTES * projections.length;
+    return Arrays.stream(blocks)
+            .mapToLong(block -> BLOCK_BYTES + Integer.BYTES * block.length)
+            .sum()
+        + (long) PROJECTION_BYTES * projections.length;
   }
 }

@@ -72,7 +72,7 @@ public final class RoundTripChecker {
       return false;
     }
     GoalIndex<int[]> index = new GoalIndex<>(start);
-    index.addGoal(container, container, _ -> {}, containment);
+    index.appendGoal(container, container);
     for (int[] result : results) {
       if (start.getAnchorTable(result) != factor.getAnchorTable()
           || !index.containsGoal(result, containment)) {

@@ -3,6 +3,8 @@ package org.peerquery.rewrite.graph;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EdgeDiff {
   private final CompiledGraph.@Nullable Edge[] successors;
+  private final CompiledGraph.@Nullable Edge[] replacements;
   private final List<CompiledGraph.Edge> addedEdges = new ArrayList<>();
 
   EdgeDiff(List<CompiledGraph.Edge> oldEdges, List<CompiledGraph.Edge> newEdges) {
@@ -29,6 +32,24 @@ public final class EdgeDiff {
         successors[old.index()] = edge;
       }
     }
+    replacements = new CompiledGraph.Edge[oldEdges.size()];
+    Map<String, List<CompiledGraph.Edge>> addedByMapping =
+        addedEdges.stream().collect(Collectors.groupingBy(CompiledGraph.Edge::mapping));
+    for (CompiledGraph.Edge old : oldEdges) {
+      for (CompiledGraph.Edge edge : addedByMapping.getOrDefault(old.mapping(), List.of())) {
+        if (old.kind() == CompiledGraph.Kind.RELAY
+            && edge.kind() == old.kind()
+            && edge.source().matchesNode(old.source())
+            && edge.target().matchesNode(old.target())) {
+          replacements[old.index()] = edge;
+        }
+      }
+    }
+  }
+
+  /** Returns an added relay edge with the mapping name and the nodes of an old edge, or null. */
+  public CompiledGraph.@Nullable Edge findReplacement(int oldIndex) {
+    return replacements[oldIndex];
   }
 
   /** Returns the new edge that equals the old one with {@code oldIndex}, or null. */

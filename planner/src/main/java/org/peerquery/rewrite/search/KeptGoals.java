@@ -24,7 +24,7 @@ final class KeptGoals {
   private final BitSet changedPeers = new BitSet();
 
   private final @Nullable TraceReplay replay;
-  private final SearchTrace trace;
+  private final TraceBuilder trace;
 
   @SuppressWarnings({"unchecked", "rawtypes"}) // The array stays private.
   KeptGoals(CompiledGraph graph, SearchContext context, @Nullable TraceReplay replay) {
@@ -34,10 +34,7 @@ final class KeptGoals {
     containment = context.getContainment();
     indexes = new GoalIndex[graph.getNodeCount()];
     shortestRewritings = new Rewriting[graph.getNodeCount()];
-    trace =
-        replay == null
-            ? new SearchTrace(graph, 2 * graph.getNodeCount())
-            : replay.createSuccessor();
+    trace = replay == null ? new TraceBuilder(graph, null) : replay.getSuccessor();
     if (replay != null) {
       changedPeers.or(replay.getPeersWithLosses());
     }
@@ -56,10 +53,8 @@ final class KeptGoals {
     GoalIndex<Rewriting> index = new GoalIndex<>(context.getTable(node));
     for (Rewriting rewriting :
         replay == null ? List.<Rewriting>of() : replay.restoreRewritings(node)) {
-      if (rewriting.isSuperseded() || index.containsGoal(rewriting.getGoal(), containment)) {
-        rewriting.markSuperseded();
-      } else {
-        index.addGoal(rewriting.getGoal(), rewriting, Rewriting::markSuperseded, containment);
+      if (!rewriting.isSuperseded()) {
+        index.appendGoal(rewriting.getGoal(), rewriting);
       }
       offerShortest(rewriting);
     }
@@ -95,14 +90,13 @@ final class KeptGoals {
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
         if (replay != null && !changedPeers.get(peerIndex)) {
-          replay.copyFlags(node, trace);
+          replay.copyFlags(node);
         } else if (replay != null || findIndex(node) != null) {
           flagEntries(node);
         }
       }
     }
-    trace.finishTrace(context.getProjections());
-    return trace;
+    return trace.buildTrace(context);
   }
 
   private void flagEntries(CompiledGraph.Node node) {

@@ -29,7 +29,6 @@ public final class SearchContext {
   private static final int NODE_CAPACITY = 16;
 
   private final CompiledGraph graph;
-  private final Deadline abortDeadline;
   private final Workspace workspace = new Workspace();
   private final ProjectionTable projections;
   private final GoalUnfolder unfolder;
@@ -37,6 +36,8 @@ public final class SearchContext {
   private final @Nullable FeatureTable[] tablesByNode;
   private final @Nullable StepTable[] stepsByNode;
   private final List<int[]> results = new ArrayList<>();
+  private final BitSet nodesWithTables = new BitSet();
+  private Deadline abortDeadline;
 
   /**
    * @param strictColumns the columns without whose value a goal has no row
@@ -51,6 +52,22 @@ public final class SearchContext {
     unfolder = new GoalUnfolder(workspace, projections);
     tablesByNode = new FeatureTable[graph.getNodeCount()];
     stepsByNode = new StepTable[graph.getNodeCount()];
+  }
+
+  public void setAbortDeadline(Deadline deadline) {
+    abortDeadline = deadline;
+    workspace.setDeadline(deadline);
+  }
+
+  /** Discards the features and steps of all nodes. The projections stay. */
+  public void discardTables() {
+    for (int node = nodesWithTables.nextSetBit(0);
+        node >= 0;
+        node = nodesWithTables.nextSetBit(node + 1)) {
+      tablesByNode[node] = null;
+      stepsByNode[node] = null;
+    }
+    nodesWithTables.clear();
   }
 
   /** Runs {@code work}, so that the deadline also stops its patterns and functions. */
@@ -80,6 +97,7 @@ public final class SearchContext {
           new FeatureTable(
               projections, graph.getPeer(node.getPeerIndex()).getFactors(), NODE_CAPACITY);
       tablesByNode[node.getIndex()] = table;
+      nodesWithTables.set(node.getIndex());
     }
     return table;
   }

@@ -1,23 +1,20 @@
 package org.peerquery.rewrite.search;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalStore;
-import org.peerquery.rewrite.feature.ProjectionTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.EdgeDiff;
 
 /**
  * The goals that a search has kept, and the tree of their paths. A plan holds it, to build a
- * member's subquery on demand and to be repaired. An entry is one rewriting, and follows that of
- * its parent. Thread-safe once finished.
+ * member's subquery on demand and to be repaired. An entry is one rewriting. The entries of a node
+ * are adjacent, oldest first. Thread-safe.
  */
 public final class SearchTrace {
-  /** The parent of a root goal, and the end of a list of entries. */
+  /** The parent of a root goal, and the result of a search for an entry that finds none. */
   public static final int NONE = -1;
 
   // The flags of an entry. One without any matters only for its descendants.
@@ -31,36 +28,34 @@ public final class SearchTrace {
   /** It is the kept goal with the lowest priority at its node. */
   static final int MOST_GENERAL = 4;
 
-  private static final int FLAG_BITS = 3;
+  static final int FLAG_BITS = 3;
+  private static final int ALL_FLAGS = (1 << FLAG_BITS) - 1;
 
   // The fields of an entry. The edge of a root goal is the inverted index of its node.
-  private static final int PARENT = 0;
-  private static final int EDGE = 1;
-  private static final int GOAL = 2;
-  private static final int DEPTH_AND_FLAGS = 3;
-  private static final int ENTRY_LENGTH = 4;
+  static final int PARENT = 0;
+  static final int EDGE = 1;
+  static final int DEPTH_AND_FLAGS = 2;
+  static final int ENTRY_LENGTH = 3;
 
-  private static final int WORDS_PER_GOAL = 8;
-
-  /** For each entry, in the arrays of the finished trace and in a share of the paths. */
-  private static final int ENTRY_BYTES = 32;
+  /** For each entry, in the arrays of the trace and in a share of the paths. */
+  private static final int ENTRY_BYTES = 22;
 
   private final CompiledGraph graph;
-  private int[] entries;
-  private GoalStore goals;
-  private int size;
+  private final int[] entries;
+  private final GoalStore goals;
 
-  // The entries with a flag are listed by node, from firstEntries[node] to firstEntries[node + 1].
-  private int[] listedEntries = {};
-  private int[] firstEntries = {};
+  /** A node has the entries from {@code firstEntries[node]} to {@code firstEntries[node + 1]}. */
+  private final int[] firstEntries;
 
   /** Filled on demand, so that paths share their prefixes. A lost update is harmless. */
-  private @Nullable MappingPath[] paths = {};
+  private final @Nullable MappingPath[] paths;
 
-  SearchTrace(CompiledGraph graph, int capacity) {
+  SearchTrace(CompiledGraph graph, int[] entries, int[] firstEntries, GoalStore goals) {
     this.graph = graph;
-    entries = new int[capacity * ENTRY_LENGTH];
-    goals = new GoalStore(capacity * WORDS_PER_GOAL);
+    this.entries = entries;
+    this.firstEntries = firstEntries;
+    this.goals = goals;
+    paths = new MappingPath[getSize()];
   }
 
   public CompiledGraph getGraph() {
@@ -71,21 +66,42 @@ public final class SearchTrace {
     return goals;
   }
 
-  /** Counts the entries whose paths {@code other} lacks, which is about what a repair must redo. */
+  /** Counts the entries whose paths {@code other} has changed, which bounds what a repair loses. */
   public int countLostEntries(CompiledGraph other) {
     EdgeDiff diff = other.compareEdges(graph.getEdges());
-    BitSet lost = new BitSet();
-    for (int entry = 0; entry < size; entry++) {
-      if (getParent(entry) != NONE
-          && (lost.get(getParent(entry)) || diff.findSuccessor(getEdgeIndex(entry)) == null)) {
-        lost.set(entry);
-      }
+    int count = 0;
+    boolean[] isLost = new boolean[getSize()];
+    for (int entry : sortByDepth()) {
+      isLost[entry] =
+          getParent(entry) != NONE
+              && (isLost[getParent(entry)] || diff.findSuccessor(getEdgeIndex(entry)) == null);
+      count += isLost[entry] ? 1 : 0;
     }
-    return lost.cardinality();
+    return count;
+  }
+
+  /** Lists all entries, each after its parent. */
+  int[] sortByDepth() {
+    int maxDepth = 0;
+    for (int entry = 0; entry < getSize(); entry++) {
+      maxDepth = Math.max(maxDepth, getDepth(entry));
+    }
+    int[] positions = new int[maxDepth + 2];
+    for (int entry = 0; entry < getSize(); entry++) {
+      positions[getDepth(entry) + 1]++;
+    }
+    for (int depth = 0; depth < maxDepth; depth++) {
+      positions[depth + 1] += positions[depth];
+    }
+    int[] sorted = new int[getSize()];
+    for (int entry = 0; entry < sorted.length; entry++) {
+      sorted[positions[getDepth(entry)]++] = entry;
+    }
+    return sorted;
   }
 
   int getSize() {
-    return size;
+    return entries.length / ENTRY_LENGTH;
   }
 
   public int getParent(int entry) {
@@ -101,9 +117,19 @@ public final class SearchTrace {
     return graph.getEdges().get(getEdgeIndex(entry));
   }
 
+  int getNodeIndex(int entry) {
+    return getEdgeIndex(entry) < 0 ? ~getEdgeIndex(entry) : getEdge(entry).source().getIndex();
+  }
+
+  /** Accepts the count of nodes too, for which it returns the count of entries. */
+  int getFirstEntry(int nodeIndex) {
+    return firstEntries[nodeIndex];
+  }
+
   /** Returns the position of the entry's goal in {@link #getGoals}. */
-  public int getGoalPosition(int entry) {
-    return entries[entry * ENTRY_LENGTH + GOAL];
+  public long getGoalPosition(int entry) {
+    int nodeIndex = getNodeIndex(entry);
+    return GoalStore.getPosition(nodeIndex, entry - firstEntries[nodeIndex]);
   }
 
   /**
@@ -113,16 +139,21 @@ public final class SearchTrace {
     return goals.restoreGoal(getGoalPosition(entry), table);
   }
 
+  /** Adds to {@code table} the features with {@code column} of the kept goals at {@code node}. */
+  public void restoreFeatures(CompiledGraph.Node node, int column, FeatureTable table) {
+    int[] goalIndexes = listEntries(node, KEPT);
+    for (int index = 0; index < goalIndexes.length; index++) {
+      goalIndexes[index] -= firstEntries[node.getIndex()];
+    }
+    goals.restoreFeatures(node.getIndex(), goalIndexes, column, table);
+  }
+
   public int getDepth(int entry) {
     return entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] >> FLAG_BITS;
   }
 
   int getFlags(int entry) {
-    return entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] & ((1 << FLAG_BITS) - 1);
-  }
-
-  void addFlags(int entry, int flags) {
-    entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] |= flags;
+    return entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] & ALL_FLAGS;
   }
 
   public boolean isKept(int entry) {
@@ -147,12 +178,22 @@ public final class SearchTrace {
 
   /** Lists the kept goals at {@code node} and the one with the shortest path, oldest first. */
   public int[] listEntries(CompiledGraph.Node node) {
-    return Arrays.copyOfRange(
-        listedEntries, firstEntries[node.getIndex()], firstEntries[node.getIndex() + 1]);
+    return listEntries(node, ALL_FLAGS);
+  }
+
+  private int[] listEntries(CompiledGraph.Node node, int flags) {
+    int end = firstEntries[node.getIndex() + 1];
+    int[] listed = new int[end - firstEntries[node.getIndex()]];
+    int count = 0;
+    for (int entry = end - listed.length; entry < end; entry++) {
+      listed[count] = entry;
+      count += (getFlags(entry) & flags) != 0 ? 1 : 0;
+    }
+    return count == listed.length ? listed : Arrays.copyOf(listed, count);
   }
 
   public boolean hasEntries(CompiledGraph.Node node) {
-    return firstEntries[node.getIndex()] < firstEntries[node.getIndex() + 1];
+    return findEntry(node, ALL_FLAGS) != NONE;
   }
 
   /** Returns the entry at {@code node} with the shortest path, or {@link #NONE}. */
@@ -165,111 +206,18 @@ public final class SearchTrace {
     return findEntry(node, MOST_GENERAL);
   }
 
-  private int findEntry(CompiledGraph.Node node, int flag) {
-    for (int index = firstEntries[node.getIndex()];
-        index < firstEntries[node.getIndex() + 1];
-        index++) {
-      if ((getFlags(listedEntries[index]) & flag) != 0) {
-        return listedEntries[index];
+  private int findEntry(CompiledGraph.Node node, int flags) {
+    int end = firstEntries[node.getIndex() + 1];
+    for (int entry = firstEntries[node.getIndex()]; entry < end; entry++) {
+      if ((getFlags(entry) & flags) != 0) {
+        return entry;
       }
     }
     return NONE;
   }
 
-  /** Adds {@code rewriting}, whose parent has an entry, without a flag. Returns its entry. */
-  int addRewriting(Rewriting rewriting) {
-    Rewriting parent = rewriting.getParent();
-    CompiledGraph.Edge edge = rewriting.getEdge();
-    return addEntry(
-        parent == null ? NONE : parent.getTraceEntry(),
-        edge == null ? ~rewriting.getNode().getIndex() : edge.index(),
-        goals.addGoal(rewriting.getTable(), rewriting.getGoal()),
-        rewriting.getDepth() << FLAG_BITS);
-  }
-
-  /** Adds an entry of {@code other}, with its parent's index but with another edge and no flag. */
-  void copyEntry(SearchTrace other, int entry, int edgeIndex) {
-    addEntry(
-        other.getParent(entry),
-        edgeIndex,
-        goals.copyGoal(other.goals, other.getGoalPosition(entry)),
-        other.getDepth(entry) << FLAG_BITS);
-  }
-
-  private int addEntry(int parent, int edgeIndex, int goalPosition, int depthAndFlags) {
-    int start = size * ENTRY_LENGTH;
-    if (start == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * start + ENTRY_LENGTH);
-    }
-    entries[start + PARENT] = parent;
-    entries[start + EDGE] = edgeIndex;
-    entries[start + GOAL] = goalPosition;
-    entries[start + DEPTH_AND_FLAGS] = depthAndFlags;
-    return size++;
-  }
-
-  /** Removes each entry without a flag at it or at a descendant, which renumbers the others. */
-  void finishTrace(ProjectionTable projections) {
-    boolean[] isNeeded = new boolean[size];
-    int neededCount = 0;
-    int wordCount = 0;
-    for (int entry = size - 1; entry >= 0; entry--) {
-      if (isNeeded[entry] || getFlags(entry) != 0) {
-        isNeeded[entry] = true;
-        neededCount++;
-        wordCount += goals.countWords(getGoalPosition(entry));
-        if (getParent(entry) != NONE) {
-          isNeeded[getParent(entry)] = true;
-        }
-      }
-    }
-    int[] oldEntries = entries;
-    GoalStore oldGoals = goals;
-    int[] newIndexes = new int[size];
-    entries = new int[neededCount * ENTRY_LENGTH];
-    goals = new GoalStore(wordCount);
-    size = 0;
-    for (int entry = 0; entry < isNeeded.length; entry++) {
-      if (isNeeded[entry]) {
-        int start = entry * ENTRY_LENGTH;
-        int parent = oldEntries[start + PARENT];
-        newIndexes[entry] =
-            addEntry(
-                parent == NONE ? NONE : newIndexes[parent],
-                oldEntries[start + EDGE],
-                goals.copyGoal(oldGoals, oldEntries[start + GOAL]),
-                oldEntries[start + DEPTH_AND_FLAGS]);
-      }
-    }
-    goals.finishStore(projections);
-    paths = new MappingPath[size];
-    listEntriesByNode();
-  }
-
-  private void listEntriesByNode() {
-    List<CompiledGraph.Edge> edges = graph.getEdges();
-    int[] nodes = new int[size];
-    firstEntries = new int[graph.getNodeCount() + 1];
-    for (int entry = 0; entry < size; entry++) {
-      if (getFlags(entry) != 0) {
-        int edgeIndex = getEdgeIndex(entry);
-        nodes[entry] = edgeIndex < 0 ? ~edgeIndex : edges.get(edgeIndex).source().getIndex();
-        firstEntries[nodes[entry]]++;
-      }
-    }
-    for (int node = 1; node < firstEntries.length; node++) {
-      firstEntries[node] += firstEntries[node - 1];
-    }
-    listedEntries = new int[firstEntries[graph.getNodeCount()]];
-    for (int entry = size - 1; entry >= 0; entry--) {
-      if (getFlags(entry) != 0) {
-        listedEntries[--firstEntries[nodes[entry]]] = entry;
-      }
-    }
-  }
-
   public long estimateBytes() {
-    return (long) ENTRY_BYTES * size
+    return (long) ENTRY_BYTES * getSize()
         + (long) Integer.BYTES * firstEntries.length
         + goals.estimateBytes();
   }

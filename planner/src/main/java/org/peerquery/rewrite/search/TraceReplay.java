@@ -7,25 +7,27 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.feature.FeatureTable;
+import org.peerquery.rewrite.feature.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.EdgeDiff;
 
 /**
- * The entries of a {@link SearchTrace} whose paths also exist in another graph version. It restores
- * their rewritings on demand. Used by one thread.
+ * The entries of a {@link SearchTrace} whose paths still give their goals in another graph version.
+ * It restores their rewritings on demand. Used by one thread.
  */
 final class TraceReplay {
   private final SearchTrace trace;
   private final CompiledGraph graph;
   private final EdgeDiff diff;
   private final SearchContext context;
-  private final BitSet lostEntries = new BitSet();
+  private final TraceBuilder successor;
   private final BitSet peersWithLosses = new BitSet();
+  private final boolean[] isLost;
   private final @Nullable Rewriting[] restored;
 
   // For each node, a linked list of its entries that are more than ancestors.
-  private final int[] lastEntries;
-  private final int[] previousEntries;
+  private final int[] firstEntries;
+  private final int[] nextEntries;
 
   /** The projections of {@code context} must have the ids of those of {@code trace}. */
   TraceReplay(
@@ -38,16 +40,30 @@ final class TraceReplay {
     this.graph = graph;
     this.context = context;
     diff = graph.compareEdges(trace.getGraph().getEdges());
+    successor = new TraceBuilder(graph, trace);
     restored = new Rewriting[trace.getSize()];
-    previousEntries = new int[trace.getSize()];
-    lastEntries = new int[graph.getNodeCount()];
-    Arrays.fill(lastEntries, SearchTrace.NONE);
-    for (int entry = 0; entry < trace.getSize(); entry++) {
+    isLost = new boolean[trace.getSize()];
+    for (int entry : trace.sortByDepth()) {
       if (trace.getParent(entry) != SearchTrace.NONE) {
-        indexEntry(entry);
-      } else if (!isRoot(entry, roots, askerIndex)) {
-        lostEntries.set(entry);
+        copyEntry(entry);
+      } else if (isRoot(entry, roots, askerIndex)) {
+        // The search adds its root goals again, so this one is only an ancestor.
+        successor.copyEntry(entry, null, graph.getNodes(askerIndex).getFirst());
+      } else {
+        isLost[entry] = true;
         peersWithLosses.set(askerIndex);
+      }
+    }
+    nextEntries = new int[trace.getSize()];
+    firstEntries = new int[graph.getNodeCount()];
+    Arrays.fill(firstEntries, SearchTrace.NONE);
+    for (int entry = trace.getSize() - 1; entry >= 0; entry--) {
+      if (!isLost[entry]
+          && trace.getFlags(entry) != 0
+          && trace.getParent(entry) != SearchTrace.NONE) {
+        int nodeIndex = getEdge(entry).source().getIndex();
+        nextEntries[entry] = firstEntries[nodeIndex];
+        firstEntries[nodeIndex] = entry;
       }
     }
   }
@@ -60,24 +76,62 @@ final class TraceReplay {
             == graph.getPeer(askerIndex)
         && roots.stream()
             .anyMatch(
-                root -> Arrays.equals(root.getGoal(), trace.restoreGoal(entry, root.getTable())));
+                root -> hasSameFeatures(root.getGoal(), trace.restoreGoal(entry, root.getTable())));
   }
 
-  private void indexEntry(int entry) {
+  private static boolean hasSameFeatures(int[] first, int[] second) {
+    return Arrays.equals(
+        Arrays.stream(first).sorted().toArray(), Arrays.stream(second).sorted().toArray());
+  }
+
+  private void copyEntry(int entry) {
     CompiledGraph.Edge edge = diff.findSuccessor(trace.getEdgeIndex(entry));
-    if (edge == null || lostEntries.get(trace.getParent(entry))) {
-      lostEntries.set(entry);
+    boolean isParentLost = isLost[trace.getParent(entry)];
+    if (edge == null && !isParentLost) {
+      CompiledGraph.Edge replacement = diff.findReplacement(trace.getEdgeIndex(entry));
+      edge = replacement != null && givesGoal(replacement, entry) ? replacement : null;
+    }
+    if (edge != null && !isParentLost) {
+      successor.copyEntry(entry, edge, edge.source());
+    } else {
+      isLost[entry] = true;
       int peerIndex = graph.findPeerIndex(trace.getEdge(entry).source().getPeerName());
       if (peerIndex >= 0) {
         peersWithLosses.set(peerIndex);
       }
-    } else if (trace.getFlags(entry) != 0) {
-      previousEntries[entry] = lastEntries[edge.source().getIndex()];
-      lastEntries[edge.source().getIndex()] = entry;
     }
   }
 
-  /** Returns the peers at which a path of the trace ends that no longer exists. */
+  /**
+   * Returns whether an edited mapping still makes all rows of the entry's goal from those of its
+   * parent. Most edits change columns that a goal does not read.
+   */
+  private boolean givesGoal(CompiledGraph.Edge edge, int entry) {
+    FeatureTable source = context.getTable(edge.source());
+    List<int[]> results = context.clearResults();
+    var _ =
+        context
+            .getUnfolder()
+            .unfoldGoal(
+                trace.restoreGoal(trace.getParent(entry), context.getTable(edge.target())),
+                context.getSteps(edge.target()),
+                SearchContext.findEdgeIndex(edge),
+                source,
+                results);
+    GoalIndex<int[]> index = new GoalIndex<>(source);
+    results.forEach(result -> index.appendGoal(result, result));
+    return index.containsGoal(trace.restoreGoal(entry, source), context.getContainment());
+  }
+
+  /** Returns the last edge, in the new graph, of an entry that is not lost. */
+  private CompiledGraph.Edge getEdge(int entry) {
+    CompiledGraph.Edge edge = diff.findSuccessor(trace.getEdgeIndex(entry));
+    return edge != null
+        ? edge
+        : Objects.requireNonNull(diff.findReplacement(trace.getEdgeIndex(entry)));
+  }
+
+  /** Returns the peers at which a path of the trace ends that no longer gives its goal. */
   BitSet getPeersWithLosses() {
     return peersWithLosses;
   }
@@ -89,33 +143,24 @@ final class TraceReplay {
   /** Returns the kept rewritings at {@code node}, and a superseded one with the shortest path. */
   List<Rewriting> restoreRewritings(CompiledGraph.Node node) {
     List<Rewriting> rewritings = new ArrayList<>();
-    for (int entry = lastEntries[node.getIndex()];
+    for (int entry = firstEntries[node.getIndex()];
         entry != SearchTrace.NONE;
-        entry = previousEntries[entry]) {
+        entry = nextEntries[entry]) {
       rewritings.add(restoreRewriting(entry, node));
     }
-    return rewritings.reversed();
+    return rewritings;
   }
 
-  /** Returns a trace that starts with all entries, at their indexes and without their flags. */
-  SearchTrace createSuccessor() {
-    SearchTrace successor = new SearchTrace(graph, trace.getSize() + graph.getNodeCount());
-    for (int entry = 0; entry < trace.getSize(); entry++) {
-      CompiledGraph.Edge edge =
-          trace.getParent(entry) == SearchTrace.NONE
-              ? null
-              : diff.findSuccessor(trace.getEdgeIndex(entry));
-      // An entry without an edge gets no flag again, so nothing reads its node.
-      successor.copyEntry(trace, entry, edge == null ? SearchTrace.NONE : edge.index());
-    }
+  /** Returns the builder that starts with the entries that are not lost. */
+  TraceBuilder getSuccessor() {
     return successor;
   }
 
-  /** Gives the entries at {@code node} their flags in the result of {@link #createSuccessor}. */
-  void copyFlags(CompiledGraph.Node node, SearchTrace successor) {
-    for (int entry = lastEntries[node.getIndex()];
+  /** Gives the entries at {@code node} their flags in {@link #getSuccessor}. */
+  void copyFlags(CompiledGraph.Node node) {
+    for (int entry = firstEntries[node.getIndex()];
         entry != SearchTrace.NONE;
-        entry = previousEntries[entry]) {
+        entry = nextEntries[entry]) {
       successor.addFlags(entry, trace.getFlags(entry));
     }
   }
@@ -135,8 +180,7 @@ final class TraceReplay {
     if (trace.getParent(entry) == SearchTrace.NONE) {
       rewriting = new Rewriting(table, goal, node, null, null);
     } else {
-      CompiledGraph.Edge edge =
-          Objects.requireNonNull(diff.findSuccessor(trace.getEdgeIndex(entry)));
+      CompiledGraph.Edge edge = getEdge(entry);
       rewriting =
           new Rewriting(
               table, goal, node, restoreRewriting(trace.getParent(entry), edge.target()), edge);
