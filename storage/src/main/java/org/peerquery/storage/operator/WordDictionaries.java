@@ -29,7 +29,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
  */
 public final class WordDictionaries {
   private static final long MAX_TOTAL_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 16 << 20, 1 << 30);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 5, 16 << 20, 1 << 30);
   private static final long MAX_DICTIONARY_BYTES = MAX_TOTAL_BYTES / 2;
 
   /** A read that each search's deadline cuts short would be repeated without end. */
@@ -121,7 +121,8 @@ public final class WordDictionaries {
             ? addRows(session, table, columnIndex, budget, builder)
             : DistinctValues.visitValues(
                 session, table, columnIndex, budget, value -> addValue(builder, value, 0));
-    return isComplete ? builder.buildDictionary() : null;
+    WordDictionary built = isComplete ? builder.buildDictionary() : null;
+    return built != null && built.getByteCount() <= MAX_DICTIONARY_BYTES ? built : null;
   }
 
   private static boolean addRows(
