@@ -43,6 +43,12 @@ class StandardFilesNetworkTest {
           .contains(
               "archive/unit/zach.ceres,https://archive.example.org/zach,Notebooks",
               "edition/letter/astronomers.1,https://edition.example.org/letters/1,");
+      assertThat(
+              queryEdition(
+                  network,
+                  "SELECT f.title FROM letter u, letter f WHERE WITHIN(u, f) AND RECORD_ID(u) = 'archive/unit/zach.ceres'"))
+          .contains("Search for Ceres", "Notebooks")
+          .hasLineCount(4);
       for (PeerConfig.SavedSearch search :
           PeerConfig.loadFile(root.resolve("edition/peer.yaml")).searches()) {
         assertThat(queryEdition(network, search.sql().replace("?", "'gauss'")))

@@ -33,6 +33,9 @@ public final class ReadyConfig {
         # Each row of a main table is a record, even if two have the same cells. Its headings belong to it.
         records:
         %s
+        # WITHIN finds all that lies below a row.
+        hierarchies:
+        %s
         links:
         %s
         # The forms of the web console.
@@ -54,6 +57,7 @@ public final class ReadyConfig {
                         + formatEach(
                             table.listHeadingTables(),
                             name -> "  %s: %s\n".formatted(name, table.getReferenceName()))),
+            formatEach(tables, table -> "  %s: parent_id\n".formatted(table.getName())),
             formatEach(tables, table -> "  %s: \"{url}\"\n".formatted(table.getName())),
             formatEach(tables, ReadyConfig::formatSearches));
   }
