@@ -2,6 +2,7 @@ package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -12,12 +13,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of row hashes, each with a mark, in a table with linear probing. A large table is a mapped
- * temporary file, so the heap does not limit the number of rows. Used by one thread.
+ * A set of row hashes, each with a mark, in a table with linear probing. A large table is outside
+ * the heap, and a very large one in a mapped temporary file. Used by one thread.
  */
 final class RowHashSet implements AutoCloseable {
   static final int PREFETCH_COUNT = 64;
   private static final long MAX_HEAP_SLOTS = 1 << 16;
+
+  /** The kernel writes a mapped file to the disk, but can also evict it. */
+  private static final long MAX_NATIVE_BYTES =
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory());
+
   private static final int SEGMENT_SHIFT = 26;
   private static final long SEGMENT_SLOTS = 1L << SEGMENT_SHIFT;
   private static final int MAX_LOAD_PERCENT = 80;
@@ -145,6 +151,28 @@ final class RowHashSet implements AutoCloseable {
       segments = new LongBuffer[] {LongBuffer.allocate(2 * (int) count)};
       return;
     }
+    Arena allocator = Arena.ofConfined();
+    arena = allocator;
+    long byteCount = count * RowHash.BYTES;
+    MemorySegment memory =
+        byteCount <= MAX_NATIVE_BYTES
+            ? allocator.allocate(byteCount, Long.BYTES)
+            : mapTemporaryFile(byteCount, allocator);
+    segments = new LongBuffer[(int) Math.ceilDiv(count, SEGMENT_SLOTS)];
+    for (int index = 0; index < segments.length; index++) {
+      long firstSlot = index * SEGMENT_SLOTS;
+      segments[index] =
+          memory
+              .asSlice(
+                  firstSlot * RowHash.BYTES,
+                  Math.min(SEGMENT_SLOTS, count - firstSlot) * RowHash.BYTES)
+              .asByteBuffer()
+              .order(ByteOrder.nativeOrder())
+              .asLongBuffer();
+    }
+  }
+
+  private MemorySegment mapTemporaryFile(long byteCount, Arena mapping) throws IOException {
     try (FileChannel file =
         FileChannel.open(
             SnapshotStore.createTemporaryFile(directory),
@@ -153,21 +181,10 @@ final class RowHashSet implements AutoCloseable {
             StandardOpenOption.DELETE_ON_CLOSE)) {
       // On a full disk a write fails with an exception, but a store to a sparse mapping crashes.
       ByteBuffer zeros = ByteBuffer.allocate(1 << 16);
-      for (long byteCount = 0; byteCount < count * RowHash.BYTES; ) {
-        byteCount += file.write(zeros.clear());
+      for (long writtenBytes = 0; writtenBytes < byteCount; ) {
+        writtenBytes += file.write(zeros.clear());
       }
-      Arena mapping = Arena.ofConfined();
-      arena = mapping;
-      segments = new LongBuffer[(int) Math.ceilDiv(count, SEGMENT_SLOTS)];
-      for (int index = 0; index < segments.length; index++) {
-        long firstSlot = index * SEGMENT_SLOTS;
-        long byteCount = Math.min(SEGMENT_SLOTS, count - firstSlot) * RowHash.BYTES;
-        segments[index] =
-            file.map(FileChannel.MapMode.READ_WRITE, firstSlot * RowHash.BYTES, byteCount, mapping)
-                .asByteBuffer()
-                .order(ByteOrder.nativeOrder())
-                .asLongBuffer();
-      }
+      return file.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, mapping);
     }
   }
 

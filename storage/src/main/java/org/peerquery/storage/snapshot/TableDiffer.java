@@ -24,8 +24,8 @@ import org.peerquery.proto.SnapshotProto;
  * later, or if it is new and the set is full. A row of an earlier partition is therefore new.
  */
 final class TableDiffer implements AutoCloseable {
-  /** A set of this size takes 1 GiB, and half as much again while it grows to that. */
-  static final long DEFAULT_MAX_HASH_COUNT = 40_000_000;
+  /** A set of this size takes 512 MiB, and half as much again while it grows to that. */
+  static final long DEFAULT_MAX_HASH_COUNT = 20_000_000;
 
   private static final int MAX_BATCHED_ROW_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 1 << 16;

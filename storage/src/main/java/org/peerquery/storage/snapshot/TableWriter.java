@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ final class TableWriter {
 
   /** A column whose values are longer on average is indexed by their first bytes. */
   private static final int LONG_TEXT_LENGTH = 100;
+
+  /** Of one statement that inserts several rows. */
+  private static final int MAX_PARAMETER_COUNT = 200;
 
   private final StoreConnection connection;
   private final int tableIndex;
@@ -137,17 +141,27 @@ final class TableWriter {
       @Nullable WordIndex updatedWords,
       LongConsumer workListener)
       throws IOException, SQLException {
-    String insertSql = "INSERT INTO " + name + " VALUES (?" + ", ?".repeat(types.size()) + ")";
+    int parameterCount = types.size() + 1;
+    // A word index reads each row back at once.
+    int batchSize = updatedWords != null ? 1 : Math.max(1, MAX_PARAMETER_COUNT / parameterCount);
+    String singleSql = formatInsertSql(1);
+    String batchSql = formatInsertSql(batchSize);
     long rowId = connection.queryNumber("SELECT max(id) FROM " + name);
     for (SnapshotProto.DiffChunk chunk = diff.readChunk(tableIndex);
         chunk != null;
         chunk = deleted.getSize() < maxHashCount ? diff.readChunk(tableIndex) : null) {
-      for (ByteString packedRow : chunk.getInsertedRowsList()) {
-        Row row = PackedValues.unpackRow(packedRow);
-        connection.executeUpdate(insertSql, encodeRow(++rowId, row));
-        RowHash hash = RowHash.hashRow(packedRow);
-        hashes.putHash(rowId, hash);
-        digest.addRow(hash);
+      List<ByteString> rows = chunk.getInsertedRowsList();
+      for (int start = 0; start < rows.size(); ) {
+        int rowCount = rows.size() - start >= batchSize ? batchSize : 1;
+        @Nullable Object[] parameters = new Object[rowCount * parameterCount];
+        for (int index = 0; index < rowCount; index++) {
+          ByteString packedRow = rows.get(start++);
+          encodeRow(++rowId, PackedValues.unpackRow(packedRow), parameters, index * parameterCount);
+          RowHash hash = RowHash.hashRow(packedRow);
+          hashes.putHash(rowId, hash);
+          digest.addRow(hash);
+        }
+        connection.executeUpdate(rowCount == 1 ? singleSql : batchSql, parameters);
         if (updatedWords != null) {
           updatedWords.insertRow(rowId);
         }
@@ -181,21 +195,28 @@ final class TableWriter {
         });
   }
 
-  private @Nullable Object[] encodeRow(long rowId, Row row) {
+  private String formatInsertSql(int rowCount) {
+    String values = "(?" + ", ?".repeat(types.size()) + ")";
+    return "INSERT INTO "
+        + name
+        + " VALUES "
+        + String.join(", ", Collections.nCopies(rowCount, values));
+  }
+
+  /** Sets the elements of {@code cells} from {@code offset} on. */
+  private void encodeRow(long rowId, Row row, @Nullable Object[] cells, int offset) {
     if (row.size() != types.size()) {
       throw Messages.createError("a row has " + row.size() + " cells, not " + types.size());
     }
-    @Nullable Object[] cells = new Object[row.size() + 1];
-    cells[0] = rowId;
+    cells[offset] = rowId;
     for (int column = 0; column < row.size(); column++) {
       Object value = row.get(column);
       Object cell = value == null ? null : StoredCells.encodeValue(value, types.get(column));
       if (value != null && cell == null) {
         throw Messages.createError("a cell is not of the type " + types.get(column));
       }
-      cells[column + 1] = cell;
+      cells[offset + column + 1] = cell;
     }
-    return cells;
   }
 
   private void dropIndexes() throws SQLException {

@@ -3,15 +3,14 @@ package org.peerquery.storage.snapshot;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.peerquery.logic.Words;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.sqlite.SqliteStatement;
 
 /**
  * Writes the word index of one table: an FTS5 table of the rows by word, and a vocabulary, whose
@@ -35,10 +34,12 @@ final class WordIndex {
   private final String postings;
   private final String vocabulary;
   private final List<Integer> textColumns;
-  private final List<String> columnTags;
+  private final byte[][] columnTags;
   private final String selectSql;
-  private Set<String> documentWords = new LinkedHashSet<>();
-  private int documentLength;
+  private final WordDocument document = new WordDocument();
+
+  /** By text column, the length of the current document's value, or -1 for NULL. */
+  private final int[] textLengths;
 
   /** {@code textColumns} must not be empty. */
   WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
@@ -46,7 +47,11 @@ final class WordIndex {
     this.postings = formatPostingsName(tableIndex);
     this.vocabulary = formatVocabularyName(tableIndex);
     this.textColumns = textColumns;
-    this.columnTags = textColumns.stream().map(WordIndex::formatColumnTag).toList();
+    this.columnTags =
+        textColumns.stream()
+            .map(column -> formatColumnTag(column).getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    this.textLengths = new int[textColumns.size()];
     this.selectSql =
         "SELECT id, %s FROM %s"
             .formatted(
@@ -87,16 +92,15 @@ final class WordIndex {
     setOption("secure-delete", 1);
     long[] excessLengths = new long[textColumns.size()];
     String insertSql = formatInsertSql();
-    try (Cursor rows = connection.openCursor(selectSql)) {
+    try (SqliteStatement rows = connection.openCursor(selectSql)) {
       while (rows.advanceRow()) {
-        beginDocument();
-        for (int index = 0; index < columnTags.size(); index++) {
-          if (rows.readValue(index + 1) instanceof String text) {
-            excessLengths[index] += text.length() - longTextLength;
-            appendText(index, text);
-          }
+        loadDocument(rows);
+        for (int index = 0; index < textLengths.length; index++) {
+          excessLengths[index] += textLengths[index] < 0 ? 0 : textLengths[index] - longTextLength;
         }
-        connection.executeUpdate(insertSql, rows.readValue(0), encodeDocument());
+        if (!document.isEmpty()) {
+          connection.executeUpdate(insertSql, rows.readValue(0), document.toBytes());
+        }
         rowListener.accept(1);
       }
     }
@@ -120,11 +124,12 @@ final class WordIndex {
   boolean verifyIndex() throws SQLException {
     Set<Long> skippedRowIds = new HashSet<>();
     long hashDifference = 0;
-    try (Cursor rows = connection.openCursor(selectSql)) {
+    try (SqliteStatement rows = connection.openCursor(selectSql)) {
       while (rows.advanceRow()) {
         long rowId = (Long) Objects.requireNonNull(rows.readValue(0));
-        if (loadDocument(rows)) {
-          for (String word : documentWords) {
+        loadDocument(rows);
+        if (!document.isTruncated()) {
+          for (String word : document.listDistinctWords()) {
             hashDifference += hashPosting(word, rowId);
           }
         } else {
@@ -165,14 +170,12 @@ final class WordIndex {
 
   /** Indexes the stored row {@code rowId}. */
   void insertRow(long rowId) throws SQLException {
-    connection.executeUpdate(formatInsertSql(), rowId, readDocument(rowId));
-    recordWords("INSERT OR IGNORE INTO " + vocabulary + " VALUES (?)");
+    updateRow(rowId, formatInsertSql(), "INSERT OR IGNORE INTO " + vocabulary + " VALUES (?)");
   }
 
   /** Removes the row {@code rowId}, which must still be stored. Needs {@link #finishUpdate}. */
   void deleteRow(long rowId) throws SQLException {
-    connection.executeUpdate(formatDeleteSql(), rowId, readDocument(rowId));
-    recordWords("INSERT OR IGNORE INTO temp.deleted_words VALUES (?)");
+    updateRow(rowId, formatDeleteSql(), "INSERT OR IGNORE INTO temp.deleted_words VALUES (?)");
   }
 
   void beginUpdate() throws SQLException {
@@ -232,10 +235,9 @@ final class WordIndex {
    * word adds a second.
    */
   private void rewriteSegments() throws SQLException {
-    String document = columnTags.getFirst();
-    connection.executeUpdate(formatInsertSql(), UNUSED_ROW_ID, document);
+    connection.executeUpdate(formatInsertSql(), UNUSED_ROW_ID, columnTags[0]);
     mergeSegments();
-    connection.executeUpdate(formatDeleteSql(), UNUSED_ROW_ID, document);
+    connection.executeUpdate(formatDeleteSql(), UNUSED_ROW_ID, columnTags[0]);
   }
 
   private void mergeSegments() throws SQLException {
@@ -255,56 +257,32 @@ final class WordIndex {
         "INSERT INTO %1$s (%1$s, rank) VALUES ('%2$s', %3$d)".formatted(postings, name, value));
   }
 
-  private byte[] readDocument(long rowId) throws SQLException {
-    beginDocument();
-    try (Cursor row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
+  /**
+   * Runs {@code postingsSql} for the stored row {@code rowId}, and {@code wordSql} for each of its
+   * words. FTS5 refuses to delete more words than were inserted, so none is passed twice.
+   */
+  private void updateRow(long rowId, String postingsSql, String wordSql) throws SQLException {
+    document.clear();
+    try (SqliteStatement row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
       if (row.advanceRow()) {
         loadDocument(row);
       }
     }
-    return encodeDocument();
-  }
-
-  /** Makes {@code row} the current document. Returns whether it is within the length limit. */
-  private boolean loadDocument(Cursor row) throws SQLException {
-    beginDocument();
-    long length = 0;
-    for (int index = 0; index < columnTags.size(); index++) {
-      if (row.readValue(index + 1) instanceof String text) {
-        length += text.length();
-        appendText(index, text);
-      }
+    Set<String> words = document.listDistinctWords();
+    if (!words.isEmpty()) {
+      connection.executeUpdate(
+          postingsSql, rowId, String.join(" ", words).getBytes(StandardCharsets.UTF_8));
     }
-    return length <= MAX_DOCUMENT_LENGTH;
-  }
-
-  /** Runs {@code insertSql} for each word of the current document. */
-  private void recordWords(String insertSql) throws SQLException {
-    for (String word : documentWords) {
-      connection.executeUpdate(insertSql, word);
+    for (String word : words) {
+      connection.executeUpdate(wordSql, word);
     }
   }
 
-  private void beginDocument() {
-    documentWords = new LinkedHashSet<>();
-    documentLength = 0;
-  }
-
-  private byte[] encodeDocument() {
-    return String.join(" ", documentWords).getBytes(StandardCharsets.UTF_8);
-  }
-
-  private void appendText(int textColumnIndex, String text) {
-    String tag = columnTags.get(textColumnIndex);
-    if (text.length() > MAX_DOCUMENT_LENGTH - documentLength) {
-      documentWords.add(tag);
-      return;
-    }
-    documentLength += text.length();
-    for (String spelling : Words.spellText(text)) {
-      for (String word : Words.splitWords(spelling)) {
-        documentWords.add(word.length() > MAX_WORD_LENGTH ? tag : tag.concat(word));
-      }
+  private void loadDocument(SqliteStatement row) throws SQLException {
+    document.clear();
+    for (int index = 0; index < columnTags.length; index++) {
+      byte[] text = row.readBytes(index + 1);
+      textLengths[index] = text == null ? -1 : document.addText(columnTags[index], text);
     }
   }
 }

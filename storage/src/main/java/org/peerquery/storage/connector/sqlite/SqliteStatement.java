@@ -50,7 +50,7 @@ public final class SqliteStatement implements Cursor {
     return new SqliteStatement(connection, sql, columns, true);
   }
 
-  public byte[] readBytes(int column) throws SQLException {
+  public byte @Nullable [] readBytes(int column) throws SQLException {
     return database.column_blob(pointer, resultIndexes[column]);
   }
 
