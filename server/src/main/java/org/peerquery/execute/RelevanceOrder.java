@@ -2,8 +2,10 @@ package org.peerquery.execute;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
@@ -29,8 +31,16 @@ final class RelevanceOrder {
   /**
    * @param exactPhrases each of {@code phrases} without prefixes and near spellings
    * @param columns for each operand, the result column that selects it, or -1
+   * @param cellScores those of the texts seen so far, since names recur
    */
-  private record Search(List<Phrase> phrases, List<Phrase> exactPhrases, List<Integer> columns) {}
+  private record Search(
+      List<Phrase> phrases,
+      List<Phrase> exactPhrases,
+      List<Integer> columns,
+      Map<String, CellScore> cellScores) {}
+
+  /** The indexes of the phrases that a cell has, of those that it has exactly, and its score. */
+  private record CellScore(long foundPhrases, long exactPhrases, long score) {}
 
   private final List<List<Search>> searchesByBranch;
   private final int levelColumn;
@@ -45,7 +55,7 @@ final class RelevanceOrder {
             .orElse(-1);
   }
 
-  /** May reorder {@code rows} itself. */
+  /** May reorder {@code rows} itself, and omit those after the first one past the {@code LIMIT}. */
   static List<Row> sortRows(Query query, List<Row> rows, Runnable deadlineCheck) {
     if (!query.orderBy().contains(SortKey.RELEVANCE)) {
       rows.sort(new RowOrder(query.orderBy()));
@@ -53,12 +63,20 @@ final class RelevanceOrder {
     }
     RelevanceOrder order = new RelevanceOrder(query);
     int scoreColumn = query.columnNames().size();
-    List<Row> scoredRows = new ArrayList<>(rows.size());
-    for (Row row : rows) {
+    long[] scores = new long[rows.size()];
+    for (int index = 0; index < scores.length; index++) {
       deadlineCheck.run();
-      @Nullable Object[] cells = Arrays.copyOf(row.toList().toArray(), scoreColumn + 1);
-      cells[scoreColumn] = order.computeScore(row);
-      scoredRows.add(new Row(cells));
+      scores[index] = order.computeScore(rows.get(index));
+    }
+    long minScore = findMinScore(query, scores);
+    List<Row> scoredRows = new ArrayList<>();
+    for (int index = 0; index < scores.length; index++) {
+      if (scores[index] >= minScore) {
+        @Nullable Object[] cells =
+            Arrays.copyOf(rows.get(index).toList().toArray(), scoreColumn + 1);
+        cells[scoreColumn] = scores[index];
+        scoredRows.add(new Row(cells));
+      }
     }
     scoredRows.sort(
         new RowOrder(
@@ -66,6 +84,18 @@ final class RelevanceOrder {
                 .map(key -> key.equals(SortKey.RELEVANCE) ? new SortKey(scoreColumn, true) : key)
                 .toList()));
     return scoredRows.stream().map(row -> row.getPrefix(scoreColumn)).toList();
+  }
+
+  /** Returns the least score up to the first row past the {@code LIMIT}. */
+  private static long findMinScore(Query query, long[] scores) {
+    long limit = query.limit().orElse(Long.MAX_VALUE);
+    if (!query.orderBy().getFirst().equals(SortKey.RELEVANCE)
+        || limit >= scores.length - query.offset()) {
+      return 0;
+    }
+    long[] sorted = scores.clone();
+    Arrays.sort(sorted);
+    return sorted[(int) (scores.length - 1 - limit - query.offset())];
   }
 
   private static List<Search> listSearches(Select branch) {
@@ -77,7 +107,8 @@ final class RelevanceOrder {
               return new Search(
                   phrases,
                   phrases.stream().map(Phrase::requireExactWords).toList(),
-                  search.operands().stream().map(branch.outputs()::indexOf).toList());
+                  search.operands().stream().map(branch.outputs()::indexOf).toList(),
+                  new HashMap<>());
             })
         .toList();
   }
@@ -97,27 +128,40 @@ final class RelevanceOrder {
   }
 
   private static long computeScore(Search search, Row row, int levelWeight) {
-    int[] points = new int[search.phrases.size()];
+    long foundPhrases = 0;
+    long exactPhrases = 0;
     long cellScores = 0;
     for (int rank = 0; rank < search.columns.size(); rank++) {
       int column = search.columns.get(rank);
-      if (column < 0 || !(row.get(column) instanceof String text)) {
-        continue;
+      if (column >= 0 && row.get(column) instanceof String text) {
+        CellScore cell = search.cellScores.computeIfAbsent(text, _ -> scoreCell(search, text));
+        foundPhrases |= cell.foundPhrases;
+        exactPhrases |= cell.exactPhrases;
+        cellScores += (4 >> Math.min(rank, 2)) * cell.score;
       }
-      List<List<String>> words = Words.listWords(text);
-      long foundCount = 0;
-      for (int index = 0; index < points.length; index++) {
-        if (search.phrases.get(index).occursIn(words)) {
-          foundCount += search.phrases.get(index).words().size();
-          points[index] =
-              Math.max(points[index], search.exactPhrases.get(index).occursIn(words) ? 2 : 1);
-        }
-      }
-      long share =
-          SHARE_SCALE * foundCount / Math.max(1, Math.max(foundCount, words.getFirst().size()));
-      cellScores += (4 >> Math.min(rank, 2)) * foundCount * (SHARE_SCALE + share);
     }
-    return TERM_POINT * Arrays.stream(points).sum() + levelWeight * cellScores;
+    return TERM_POINT * (Long.bitCount(foundPhrases) + Long.bitCount(exactPhrases))
+        + levelWeight * cellScores;
+  }
+
+  /** A pattern has at most 32 words, so its phrases fit the bits of a long. */
+  private static CellScore scoreCell(Search search, String text) {
+    List<List<String>> words = Words.listWords(text);
+    long foundPhrases = 0;
+    long exactPhrases = 0;
+    long foundCount = 0;
+    for (int index = 0; index < search.phrases.size(); index++) {
+      if (search.phrases.get(index).occursIn(words)) {
+        foundCount += search.phrases.get(index).words().size();
+        foundPhrases |= 1L << index;
+        exactPhrases |= search.exactPhrases.get(index).occursIn(words) ? 1L << index : 0;
+      }
+    }
+    long share =
+        foundCount == 0
+            ? 0
+            : SHARE_SCALE * foundCount / Math.max(foundCount, words.getFirst().size());
+    return new CellScore(foundPhrases, exactPhrases, foundCount * (SHARE_SCALE + share));
   }
 
   /** The levels are those of EAD. */

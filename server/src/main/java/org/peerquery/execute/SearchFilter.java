@@ -30,7 +30,7 @@ final class SearchFilter {
   }
 
   /**
-   * Returns all rows of {@code query}, sorted.
+   * Returns the sorted rows of {@code query} up to its {@code LIMIT}, and one more if it has any.
    *
    * @param candidates the rows of {@code input}
    * @param target receives the matches, including the subsumed ones

@@ -29,6 +29,8 @@ public record Reach(List<Group> reached, List<String> unplanned, List<Exclusion>
         .forEach(goalPlan -> goalPlan.unplanned().forEach(peer -> unplanned.add(peer.peer())));
     Map<String, BitSet> lostColumns = LostColumnFinder.findLostColumns(plan);
     plan.goalPlans().values().forEach(goalPlan -> unplanned.addAll(goalPlan.lateLimitedPeers()));
+    // A plan can have further columns for the tests of a SEARCH.
+    lostColumns.replaceAll((_, columns) -> columns.get(0, columnNames.size()));
     List<Group> groups = new ArrayList<>();
     lostColumns.keySet().stream()
         .filter(peer -> !unplanned.contains(peer))

@@ -33,7 +33,7 @@ record JoinedTable(
   /** A lookup, a child, a lookup through a link table, and that lookup's child. */
   private static final Set<String> ROUTES = Set.of("F", "R", "RF", "RFR");
 
-  private static final Pattern KEY_SUFFIX = Pattern.compile("(?i)(?<=.)_(id|key|ref)$");
+  private static final Pattern KEY_SUFFIX = Pattern.compile("(?i)(?<=.)_(code|id|key|ref)$");
 
   /** A foreign key and the column that it references. */
   record Reference(ColumnId key, ColumnId target) {}
@@ -55,7 +55,8 @@ record JoinedTable(
 
   /**
    * Many databases declare no foreign keys. Returns the primary key of the table that {@code key}
-   * is named after, or for a name such as {@code sender_id} that of the only table of persons.
+   * is named after, for {@code letter_date.parent_id} that of {@code letter}, or for a name such as
+   * {@code sender_id} that of the only table of persons.
    */
   private static @Nullable ColumnId guessReference(Layout layout, ColumnId key) {
     Column column = layout.getColumn(key);
@@ -75,7 +76,11 @@ record JoinedTable(
       if (primary.local() != column.local() || primary.type() != column.type()) {
         continue;
       }
-      if (name.equalsIgnoreCase(table.name() + "_" + primary.name())
+      boolean isOwner =
+          stem.equals("parent")
+              && layout.tables().get(key.tableIndex()).name().startsWith(table.name() + "_");
+      if (isOwner
+          || name.equalsIgnoreCase(table.name() + "_" + primary.name())
           || (!stem.equals(name)
               && (stem.equalsIgnoreCase(table.name())
                   || (stem + "s").equalsIgnoreCase(table.name())))) {

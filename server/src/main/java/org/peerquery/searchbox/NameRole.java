@@ -17,7 +17,7 @@ enum NameRole {
   SHELFMARK("code", Meaning.IDENTIFIER),
   KIND("druh form itype material", Meaning.KIND),
   DATE("begin issued rok sent", Meaning.DATE),
-  PERSON("beteiligung participant", Meaning.PERSON, Meaning.CREATOR, Meaning.ADDRESSEE),
+  PERSON("akteur beteiligung participant", Meaning.PERSON, Meaning.CREATOR, Meaning.ADDRESSEE),
   NAME("heading", Meaning.NAME),
   SURNAME("primary", Meaning.SURNAME),
   FORENAME("rest", Meaning.FORENAME),

@@ -45,7 +45,7 @@ public final class SearchBox {
   private record Clause(String sql, List<String> params, List<Field> fields) {}
 
   private final JoinedTable main;
-  private final boolean hasHierarchy;
+  private final boolean listsAncestors;
   private final @Nullable String where;
   private final List<Field> searched;
   private final List<Field> outputs;
@@ -56,8 +56,9 @@ public final class SearchBox {
   public SearchBox(Layout layout, SearchBoxSettings settings) {
     FieldFinder finder = chooseMainTable(layout, settings.table());
     main = finder.getMain();
-    hasHierarchy = Hierarchies.findClosure(layout, main.table()) != null;
     where = settings.where();
+    // The condition names one alias, so it could not hide both a record and its ancestors.
+    listsAncestors = where == null && Hierarchies.findClosure(layout, main.table()) != null;
     searched =
         settings.columns().isEmpty()
             ? finder.listSearched()
@@ -169,7 +170,7 @@ public final class SearchBox {
               .formatted(fields.size() == 1 ? "1" : "1, 2", MAX_SPELLING_COUNT);
       queries.put("person_" + (index + 1), createQuery(fields, count, listed, request, "", tail));
     }
-    if (hasHierarchy) {
+    if (listsAncestors) {
       queries.put("ancestors", createAncestorQuery(request.filters.getOrDefault("record", "")));
     }
     return queries;
@@ -187,14 +188,13 @@ public final class SearchBox {
         """
         SELECT %2$s AS title, RECORD_ID(%1$s) AS record, RECORD_URL(%1$s) AS record_url, COUNT(%3$s.*) AS depth
         FROM %1$s, %1$s %3$s, %1$s %4$s
-        WHERE WITHIN(%4$s, %1$s) AND WITHIN(%1$s, %3$s) AND RECORD_ID(%4$s) = ?%5$s
+        WHERE WITHIN(%4$s, %1$s) AND WITHIN(%1$s, %3$s) AND RECORD_ID(%4$s) = ?
         GROUP BY 1, 2, 3 ORDER BY depth"""
             .formatted(
                 quoteName(main.alias()),
                 label,
                 quoteName(main.alias() + "_above"),
-                quoteName(main.alias() + "_below"),
-                where == null ? "" : " AND (" + where + "\n)"),
+                quoteName(main.alias() + "_below")),
         List.of(recordId));
   }
 

@@ -66,6 +66,13 @@ class TableReachTest {
   }
 
   @Test
+  void omitsTheColumnsThatOnlyASearchReads() {
+    copyLetters("b", "a", "title", "");
+    String sql = "SELECT title FROM letter WHERE SEARCH((title, sender), 'neue welt')";
+    assertThat(formatGroups(planQuery(sql))).containsExactly("[a, b] []");
+  }
+
+  @Test
   void losesAColumnOnlyIfEveryPathDoes() {
     copyLetters("b", "a", "title", "");
     copyLetters("c", "b", "title, sender", "");
