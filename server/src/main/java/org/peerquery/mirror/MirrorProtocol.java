@@ -19,6 +19,7 @@ final class MirrorProtocol {
   static final int CHUNK_BYTES = 64 << 10;
 
   private static final long MIN_WORK_MILLIS = 30_000;
+private static final long MIN_UPDATE_MILLIS = 5_000;
   private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
 
   private MirrorProtocol() {}
@@ -29,6 +30,14 @@ final class MirrorProtocol {
    */
   static Deadline createWorkDeadline(long byteCount) {
     return Deadline.afterMillis(MIN_WORK_MILLIS + byteCount / MIN_BYTES_PER_MILLISECOND);
+  }
+
+  /**
+   * Returns until when an update of a snapshot waits for its mirrors. It may withdraw rows, so a
+   * stalled mirror must not delay it long.
+   */
+  static Deadline createUpdateDeadline(long byteCount) {
+    return Deadline.afterMillis(MIN_UPDATE_MILLIS + byteCount / MIN_BYTES_PER_MILLISECOND);
   }
 
   static Deadline createRegistryDeadline() {

@@ -1,5 +1,6 @@
 package org.peerquery.registry.voter;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeProcessor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeProcessor.class);
-  private static final int MAX_QUEUED_COUNT = 2_048;
+  
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   /** A process that is not a member cannot fill the queue beyond this count. */
@@ -49,7 +50,7 @@ final class ChangeProcessor {
   private final Supplier<@Nullable Leadership> leaderships;
   private final Function<Boolean, ChangeReply> redirects;
   private final DiskSpaceCheck diskSpaceCheck;
-  private final BlockingQueue<PendingChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
+  private final ChangeQueue queue = new ChangeQueue();
   private final AtomicLong queuedByteCount = new AtomicLong();
   private final Queue<PendingChange> unansweredChanges = new ConcurrentLinkedQueue<>();
   private final FencingTokens tokens = new FencingTokens();
@@ -88,6 +89,7 @@ final class ChangeProcessor {
               tokens.issueToken(leadership.getTerm())));
     }
     PendingChange change = new PendingChange(message, request, new CompletableFuture<>());
+    
     int byteCount = message.payload().length;
     unansweredChanges.add(change);
     var _ =
@@ -100,18 +102,18 @@ final class ChangeProcessor {
                 });
     if (queuedByteCount.addAndGet(byteCount) > MAX_QUEUED_BYTES
         || (!change.isFromMemberOf(applied.getState())
-            && queue.size() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
-        || !queue.offer(change)) {
+            && queue.getSize() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
+        || !queue.offerChange(change)) {
       change
           .reply()
           .complete(new ChangeReply.Retry(null, false, "the leader's queue of changes is full"));
-    }
+    } else if (ChangeQueue.isEdit(change)) { refuseLateEdits(); }
     return change.reply();
   }
 
   /** Sends the senders of all unanswered requests to another voter. */
   void redirectPendingChanges() {
-    queue.clear();
+    queue.clearChanges();
     unansweredChanges.forEach(change -> change.reply().complete(redirects.apply(true)));
   }
 
@@ -119,7 +121,7 @@ final class ChangeProcessor {
   void processChanges() {
     try {
       while (true) {
-        PendingChange first = queue.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        PendingChange first = queue.startBatch(IDLE_POLL_MILLIS);
         Leadership leadership = leaderships.get();
         if (leadership == null) {
           releaseValidator();
@@ -133,7 +135,13 @@ final class ChangeProcessor {
         }
       }
     } catch (InterruptedException e) {
-      queue.forEach(change -> change.reply().complete(redirects.apply(false)));
+      unansweredChanges.stream().filter(queue::removeChange).forEach(change -> change.reply().complete(redirects.apply(false)));
+    }
+  }
+
+  private void refuseLateEdits() {
+    for (PendingChange edit : queue.removeLateEdits()) {
+      edit.reply().complete(new ChangeReply.Refused(ErrorCode.OVERLOADED, "more edits are waiting than the registry can check in time, so this one was not saved; retry later"));
     }
   }
 
@@ -153,11 +161,13 @@ final class ChangeProcessor {
 
   private void processBatch(Leadership leadership, PendingChange first) {
     List<PendingChange> batch = new ArrayList<>(List.of(first));
+long startNanos = System.nanoTime();
     try {
       List<ChangeReply> replies =
           changesGroup(first)
               ? List.of(processGroupChange(leadership, first))
               : saveBatch(leadership, batch, true);
+if (ChangeQueue.isEdit(first)) { queue.recordEdits(batch.size(), System.nanoTime() - startNanos); refuseLateEdits(); }
       for (int index = 0; index < batch.size(); index++) {
         batch.get(index).reply().complete(replies.get(index));
       }
@@ -183,13 +193,10 @@ final class ChangeProcessor {
       }
       draft = outcome.draft();
       replies.add(outcome.reply());
-      PendingChange next = queue.peek();
       if (growsBatch
-          && next != null
-          && !changesGroup(next)
           && !batchDeadline.isExpired()
           && draft.getTotalByteCount() - saved.getTotalByteCount() < Protocol.PAGE_BYTES) {
-        batch.add(queue.remove());
+        Optional.ofNullable(queue.extendBatch(next -> !changesGroup(next))).ifPresent(batch::add);
       }
     }
     if (draft.getVersions().isNewerThan(saved.getVersions())) {
