@@ -1,5 +1,8 @@
 package org.peerquery.cluster;
 
+import java.util.ArrayList;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Sites;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,10 +39,11 @@ public record RoleCounts(
   private static final int HOSTS_PER_COORDINATOR = 10;
 
   /**
-   * Returns the roles by member index. Each role takes the next consecutive members, which lie on
-   * different hosts, so members get two roles only when there are too few of them.
+   * Returns the roles by member index. Each role takes the sites in turn, and otherwise the next
+   * consecutive members, which lie on different hosts.
    */
-  List<Set<Role>> assignRoles(int memberCount, int hostCount) {
+  List<Set<Role>> assignRoles(List<Member> members, int hostCount) {
+    int memberCount = members.size();
     int groupCount = computeCount(Role.RELAY, CORES_PER_RELAY, memberCount, hostCount);
     int coordinatorCount =
         Math.max(
@@ -48,7 +52,7 @@ public record RoleCounts(
     int oddCount = RoleTargets.getTargetCount(Role.VOTER, memberCount);
     List<Set<Role>> roles =
         Stream.<Set<Role>>generate(() -> EnumSet.noneOf(Role.class)).limit(memberCount).toList();
-    int memberIndex = 0;
+    List<Member> candidates = new ArrayList<>(members);
     for (Role role : List.of(Role.VOTER, Role.RELAY, Role.COORDINATOR)) {
       int count =
           switch (role) {
@@ -69,9 +73,10 @@ public record RoleCounts(
                 + " and the peer count, "
                 + memberCount);
       }
-      for (int granted = 0; granted < count; granted++) {
-        roles.get(memberIndex++ % memberCount).add(role);
-      }
+      List<Member> holders = Sites.spreadMembers(candidates, List.of()).subList(0, count);
+      holders.forEach(holder -> roles.get(members.indexOf(holder)).add(role));
+      candidates.removeAll(holders);
+      candidates.addAll(holders);
     }
     return roles;
   }

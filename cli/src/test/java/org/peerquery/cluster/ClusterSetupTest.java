@@ -1,5 +1,7 @@
 package org.peerquery.cluster;
 
+import java.util.stream.IntStream;
+import org.peerquery.transport.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.cli.CommandResult.runCommand;
@@ -27,25 +29,25 @@ class ClusterSetupTest {
 
   @Test
   void givesRolesToDifferentMembers() {
-    List<Set<Role>> roles = RoleCounts.AUTOMATIC.assignRoles(800, 1000);
+    List<Set<Role>> roles = RoleCounts.AUTOMATIC.assignRoles(createMembers(800), 1000);
     assertThat(roles).allMatch(memberRoles -> memberRoles.size() <= 1);
     assertThat(
             roles.stream()
                 .flatMap(Set::stream)
                 .collect(Collectors.groupingBy(role -> role, Collectors.counting())))
         .isEqualTo(Map.of(Role.VOTER, 5L, Role.RELAY, 28L, Role.COORDINATOR, 80L));
-    assertThat(RoleCounts.AUTOMATIC.assignRoles(2, 1000))
+    assertThat(RoleCounts.AUTOMATIC.assignRoles(createMembers(2), 1000))
         .containsExactly(Set.of(Role.VOTER), Set.of());
-    assertThatThrownBy(() -> new RoleCounts(0, null, null).assignRoles(9, 1000))
+    assertThatThrownBy(() -> new RoleCounts(0, null, null).assignRoles(createMembers(9), 1000))
         .hasMessageContaining("--voters is 0");
   }
 
   @Test
   void limitsRelaysByMemberCountOnlyOnSharedHosts() {
-    assertThat(RoleCounts.AUTOMATIC.assignRoles(100, 1))
+    assertThat(RoleCounts.AUTOMATIC.assignRoles(createMembers(100), 1))
         .filteredOn(roles -> roles.contains(Role.RELAY))
         .hasSize(2);
-    assertThat(RoleCounts.AUTOMATIC.assignRoles(100, 100))
+    assertThat(RoleCounts.AUTOMATIC.assignRoles(createMembers(100), 100))
         .filteredOn(roles -> roles.contains(Role.RELAY))
         .hasSize(10);
   }
@@ -242,5 +244,9 @@ class ClusterSetupTest {
 
   private NetworkDirectory createNetwork() throws IOException {
     return DemoNetwork.createNetwork(directory.resolve("network"));
+  }
+
+  private static List<Member> createMembers(int count) {
+    return IntStream.range(0, count).mapToObj(index -> new Member("m" + index, "localhost", 1, Set.of(), "key")).toList();
   }
 }
