@@ -532,6 +532,7 @@ components:
               params: {type: array}
               row: {type: array, description: "Only for /v1/trace, where it is required: the cells of one row of the answer."}
               timeout_ms: {type: integer, default: 5000}
+              max_staleness_ms: {type: integer, default: 0, maximum: 86400000, description: "Without a majority of the voters, the query may use a version that was confirmed within this time."}
               version: {type: integer}
               coverage: {type: string, enum: [full, compact, reference], default: full}
               export:
@@ -600,6 +601,7 @@ components:
             order: {type: array, items: {type: object}, description: The `column` index and `descending` of each sort key.}
             offset: {type: integer}
             limit: {type: integer}
+        confirmed_at: {type: string, format: date-time, description: "When the versions were last confirmed. Present only if max_staleness_ms was needed."}
         limit_reached: {type: boolean, description: "True if LIMIT has cut off rows that follow those of the answer. Otherwise absent."}
         sources: {$ref: "#/components/schemas/StringLists"}
         full_names: {type: object, additionalProperties: {type: string}, description: The full name of each source and each unreached peer that has one.}

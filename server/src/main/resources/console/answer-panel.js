@@ -1,5 +1,6 @@
 /** Runs one query at a time and shows its answer. */
 import { createStatusBanner } from "./answer-status.js";
+import { ApiError } from "./api.js";
 import { createCoveragePanel } from "./coverage-panel.js";
 import {
   createButton,
@@ -29,6 +30,7 @@ import { createStaleMarker } from "./stale-marker.js";
 
 const TIMEOUT_MILLIS = 10_000;
 const RETRY_TIMEOUT_MILLIS = 60_000;
+const MAX_STALENESS_MILLIS = 86_400_000;
 const OUTDATED_MESSAGE = "The network has changed since the answer below. Run the query again.";
 
 /**
@@ -78,10 +80,11 @@ export function createAnswerPanel(session, errorView) {
     else staleMarker.setStale(isEdited);
   }
 
-  /** @param {Query} query @param {Link} link reproduces it, and holds the version
+  /** @param {Query} given @param {Link} link reproduces it, and holds the version
    * @param {Extras} [extras] */
-  async function runQuery({ sql, params }, link, extras = {}, timeoutMillis = TIMEOUT_MILLIS) {
-    const query = { sql, params, version: link.version };
+  async function runQuery(given, link, extras = {}, timeoutMillis = TIMEOUT_MILLIS) {
+    const staleness = { max_staleness_ms: given.max_staleness_ms };
+    const query = { sql: given.sql, params: given.params, ...staleness, version: link.version };
     clearAnswer();
     shownUrl = formatLink(link);
     const { signal } = controller;
@@ -97,7 +100,7 @@ export function createAnswerPanel(session, errorView) {
     try {
       /** @param {Query} request */
       const fetchAnswer = (request, version = link.version) =>
-        session.client.runQuery({ ...request, version }, timeoutMillis, signal);
+        session.client.runQuery({ ...request, ...staleness, version }, timeoutMillis, signal);
       const pendingAnswer = fetchAnswer(query);
       /** Repeats `request` if a save has given it another version than the rows. @param {Query} request */
       const fetchMatchingAnswer = async (request) => {
@@ -117,6 +120,18 @@ export function createAnswerPanel(session, errorView) {
       if (signal.aborted) return;
       statusArea.replaceChildren();
       errorView.showError(error, isEdited);
+      if (
+        error instanceof ApiError &&
+        error.code === "version_unconfirmed" &&
+        !query.max_staleness_ms
+      ) {
+        const staleQuery = { ...query, max_staleness_ms: MAX_STALENESS_MILLIS };
+        statusArea.append(
+          createButton("Search with the last known mappings", () =>
+            runQuery(staleQuery, link, extras),
+          ),
+        );
+      }
       setStale(false);
     }
   }

@@ -41,6 +41,12 @@ export function createStatusBanner(answer, onSelectPeers, onRetry) {
     ),
     createElement("b", { className: "version" }, `Mappings version ${answer.version}`),
   );
+  if (answer.confirmed_at) {
+    const time = new Date(answer.confirmed_at).toLocaleString();
+    banner.append(
+      createElement("b", { className: "limit" }, `Changes after ${time} may be missing.`),
+    );
+  }
   if (answer.limit_reached) {
     banner.append(
       createElement(

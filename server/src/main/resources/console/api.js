@@ -3,14 +3,14 @@ import { formatExactJson, parseExactJson } from "./cells.js";
 
 /**
  * @import { Cell } from "./cells.js"
- * @typedef {{sql: string, params: string[], version?: number}} Query
+ * @typedef {{sql: string, params: string[], version?: number, max_staleness_ms?: number}} Query
  * @typedef {{peer: string, paths: {digits: string}[], reason?: string}} PeerCoverage
  * @typedef {{names: string[], parents: {digits: string}[], mappings: {digits: string}[]}} PathTree
  * @typedef {{reason: string, mapping: string | null, detail: string, peers: string[]}} Exclusion
  * @typedef {{status: "complete" | "partial", version: number, columns: string[], rows: Cell[][],
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
  *   excluded?: Exclusion[], path_tree: PathTree, data_version: {digits: string},
- *   limit_reached?: boolean, full_names?: Record<string, string>}} Answer
+ *   limit_reached?: boolean, confirmed_at?: string, full_names?: Record<string, string>}} Answer
  * @typedef {{peer: string, mappings: string[]}} TracedPath
  * @typedef {{paths: TracedPath[], records: {id: string, url: string | null}[], warnings: string[],
  *   stored_rows: {peer: string, table: string, columns: string[], rows: Cell[][]}[]}} Trace
@@ -66,9 +66,10 @@ export function listPathMappings(tree, path) {
 
 export class ApiError extends Error {
   /** @param {number} status the HTTP status, or 0 without a response @param {string} message */
-  constructor(status, message) {
+  constructor(status, message, code = "") {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -267,12 +268,13 @@ export class ApiClient extends EventTarget {
     if (response.ok) return text;
     // An error of a reverse proxy is not JSON.
     const isJson = response.headers.get("Content-Type") === "application/json";
-    throw new ApiError(
-      response.status,
-      isJson
-        ? describeError(response.status, JSON.parse(text).error.message)
-        : `The server answered with HTTP status ${response.status}.`,
-    );
+    if (!isJson)
+      throw new ApiError(
+        response.status,
+        `The server answered with HTTP status ${response.status}.`,
+      );
+    const { code, message } = JSON.parse(text).error;
+    throw new ApiError(response.status, describeError(response.status, message), code);
   }
 }
 

@@ -102,7 +102,7 @@ public final class ClusterInitializer {
   private ClusterFile initializeCluster(
       List<String> hosts, int basePort, Map<String, Layout> layouts) throws IOException {
     checkDirectoryIsUnused(hosts);
-    
+
     Map<String, String> mappings = network.readMappings();
     List<Integer> indexes = IntStream.range(0, names.size()).boxed().toList();
     List<Identity> identities =
@@ -114,7 +114,9 @@ public final class ClusterInitializer {
                     ClusterDirectory.createSettings(
                         names.get(index), hosts.get(index % hosts.size()), basePort + 2 * index))
             .toList();
-    List<Member> ordinaryMembers = Parallel.mapAll( indexes,
+    List<Member> ordinaryMembers =
+        Parallel.mapAll(
+            indexes,
             Parallel.CORE_COUNT,
             index -> {
               PeerSettings peer = settings.get(index);
@@ -123,7 +125,8 @@ public final class ClusterInitializer {
               return new Member(
                       peer.name(),
                       peer.address().host(),
-                      peer.address().port(), Set.of(),
+                      peer.address().port(),
+                      Set.of(),
                       identities.get(index).getFingerprint())
                   .replaceMirrorCapacity(
                       (config == null ? getDefaults() : config.publishing()).mirrorCapacityBytes())
@@ -131,8 +134,11 @@ public final class ClusterInitializer {
                       config == null ? Offer.NONE : Offer.fromSettings(config.volunteering()));
             });
     List<Set<Role>> roles = roleCounts.assignRoles(ordinaryMembers, hosts.size());
-List<Member> members = indexes.stream().map(index -> ordinaryMembers.get(index).replaceRoles(roles.get(index), Set.of())).toList();
-Map<String, Map<String, String>> pendingMappings =
+    List<Member> members =
+        indexes.stream()
+            .map(index -> ordinaryMembers.get(index).replaceRoles(roles.get(index), Set.of()))
+            .toList();
+    Map<String, Map<String, String>> pendingMappings =
         groupByTarget(layouts.isEmpty() ? mappings : Map.of());
     NetworkBootstrap bootstrap =
         NetworkBootstrap.createNetwork(

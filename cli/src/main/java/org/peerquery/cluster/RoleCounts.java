@@ -1,8 +1,6 @@
 package org.peerquery.cluster;
 
 import java.util.ArrayList;
-import org.peerquery.transport.Member;
-import org.peerquery.transport.Sites;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -13,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.RoleTargets;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
+import org.peerquery.transport.Sites;
 
 /** The number of members that get each role. A null count is chosen by the size of the network. */
 public record RoleCounts(

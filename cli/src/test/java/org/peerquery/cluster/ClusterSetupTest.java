@@ -1,7 +1,5 @@
 package org.peerquery.cluster;
 
-import java.util.stream.IntStream;
-import org.peerquery.transport.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.cli.CommandResult.runCommand;
@@ -16,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
 /** Covers what the cluster commands decide and refuse before they start a process. */
@@ -247,6 +247,8 @@ class ClusterSetupTest {
   }
 
   private static List<Member> createMembers(int count) {
-    return IntStream.range(0, count).mapToObj(index -> new Member("m" + index, "localhost", 1, Set.of(), "key")).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> new Member("m" + index, "localhost", 1, Set.of(), "key"))
+        .toList();
   }
 }

@@ -26,7 +26,9 @@ class SiteSpreadTest {
           name,
           new CaseFile.Peer(
               "CREATE TABLE item (title TEXT); INSERT INTO item VALUES ('" + name + "');",
-              "tables: [item]\npublish: snapshot\nmirrors: 1\nmirror_capacity: 1GB\nsite: site" + index / 4 + "\n"));
+              "tables: [item]\npublish: snapshot\nmirrors: 1\nmirror_capacity: 1GB\nsite: site"
+                  + index / 4
+                  + "\n"));
       if (!name.equals(ASKER)) {
         mappings.put("from_" + name, formatMapping(name));
       }
@@ -40,7 +42,11 @@ class SiteSpreadTest {
       waitUntil(
           "each member has a mirror",
           () ->
-              cluster.getClient(ASKER).getJson("/v1/snapshots").path("snapshots").valueStream()
+              cluster
+                      .getClient(ASKER)
+                      .getJson("/v1/snapshots")
+                      .path("snapshots")
+                      .valueStream()
                       .filter(snapshot -> snapshot.path("mirrors").size() == 1)
                       .count()
                   == 12);

@@ -2,9 +2,10 @@ package org.peerquery.coordinate;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
@@ -19,6 +20,7 @@ import org.peerquery.model.Versions;
 import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.registry.GraphSource;
+import org.peerquery.transport.Transport;
 
 /**
  * Pins a version for each query and runs it under admission control. Thread-safe; never blocks.
@@ -33,6 +35,9 @@ final class Coordinator implements AutoCloseable {
   /** Below the relays' minimum batch interval, which a query under load waits for in any case. */
   private static final long CONFIRMATION_INTERVAL_MILLIS = 20;
 
+  private static final long DRAIN_TIMEOUT_MILLIS = 3_000;
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /** A query that may not be declined shows for this long that no other coordinator has room. */
   private static final long NEEDED_MILLIS = 2_000;
 
@@ -43,32 +48,36 @@ final class Coordinator implements AutoCloseable {
   private final UnaryOperator<String> fullNames;
   private final WorkerPool workers = new WorkerPool();
   private final AdmissionController admission;
+  private final StaleReads staleReads;
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final WithdrawnCodeRows withdrawnCodeRows = new WithdrawnCodeRows();
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;
+  private volatile boolean isDraining;
   private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
   Coordinator(
-      String name,
+      Transport transport,
       GraphSource graphs,
       Dispatcher dispatcher,
       QueryCounters counters,
-      UnaryOperator<String> fullNames,
-      Executor eventLoop) {
+      UnaryOperator<String> fullNames) {
     this.fullNames = fullNames;
     admission =
-        new AdmissionController(Runtime.getRuntime().availableProcessors(), workers, eventLoop);
-    this.name = name;
+        new AdmissionController(
+            Runtime.getRuntime().availableProcessors(), workers, transport::queueTask);
+    staleReads = new StaleReads(transport, graphs);
+    this.name = transport.getLocalName();
     this.graphs = graphs;
     this.dispatcher = dispatcher;
     this.counters = counters;
     this.firstConfirmations =
         new ConfirmationBatcher(
             () ->
-                graphs.confirmVersions(Deadline.afterMillis(QueryBudget.FIRST_CONFIRMATION_MILLIS)),
+                staleReads.confirmVersions(
+                    Deadline.afterMillis(QueryBudget.FIRST_CONFIRMATION_MILLIS)),
             CONFIRMATION_INTERVAL_MILLIS);
   }
 
@@ -76,7 +85,8 @@ final class Coordinator implements AutoCloseable {
   synchronized WarmUp startWarmUp() {
     WarmUp started = warmUp;
     if (started == null) {
-      started = WarmUp.startWarmUp(graphs, this::getPipeline, workers);
+      staleReads.startRefreshes();
+      started = WarmUp.startWarmUp(graphs, this::getPipeline, dispatcher, workers);
       warmUp = started;
     }
     return started;
@@ -84,6 +94,7 @@ final class Coordinator implements AutoCloseable {
 
   /** Loads and compiles the current graph. Later versions are then compiled as they arrive. */
   CompletableFuture<?> compileCurrentGraph(Deadline deadline) {
+    staleReads.startRefreshes();
     return graphs
         .getCurrentView(deadline)
         .thenAcceptAsync(
@@ -99,6 +110,9 @@ final class Coordinator implements AutoCloseable {
    * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while starting
    */
   CompletableFuture<QueryReply> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
+    if (isDraining) {
+      return createFailure(ErrorCode.UNAVAILABLE, "is stopping");
+    }
     if (isStarting()) {
       if (!mayDecline) {
         neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
@@ -113,11 +127,10 @@ final class Coordinator implements AutoCloseable {
     if (activeCount.get() >= MAX_ACTIVE_COUNT) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
     }
-    OptionalLong version = call.body().version();
     CompletableFuture<QueryReply> response =
-        version.isPresent()
-            ? runOnNamedVersion(call, version.getAsLong(), mayDecline, deadline)
-            : runOnCurrentVersion(call, mayDecline, deadline);
+        call.body().maxStalenessMillis() > 0
+            ? runAllowingStaleness(call, deadline)
+            : runWithConfirmation(call, mayDecline, deadline);
     activeCount.incrementAndGet();
     return response.whenComplete((_, _) -> activeCount.decrementAndGet());
   }
@@ -126,9 +139,42 @@ final class Coordinator implements AutoCloseable {
     return admission.getMeanWaitNanos();
   }
 
+  /** Refuses new queries, which their askers send elsewhere, and waits for the active ones. */
+  void drainQueries() {
+    isDraining = true;
+    Deadline deadline = Deadline.afterMillis(DRAIN_TIMEOUT_MILLIS);
+    while (activeCount.get() > 0 && !deadline.isExpired()) {
+      LockSupport.parkNanos(DRAIN_POLL_NANOS);
+    }
+  }
+
   @Override
   public void close() {
+    staleReads.stopRefreshes();
     workers.close();
+  }
+
+  private CompletableFuture<QueryReply> runWithConfirmation(
+      QueryCall call, boolean mayDecline, Deadline deadline) {
+    OptionalLong version = call.body().version();
+    return version.isPresent()
+        ? runOnNamedVersion(call, version.getAsLong(), mayDecline, deadline)
+        : runOnCurrentVersion(call, mayDecline, deadline);
+  }
+
+  /** Gives the voters only the time of a first confirmation, since it needs the rest itself. */
+  private CompletableFuture<QueryReply> runAllowingStaleness(QueryCall call, Deadline deadline) {
+    return runWithConfirmation(call, /* mayDecline= */ true, deadline)
+        .exceptionallyCompose(
+            failure -> {
+              if (QueryRouter.getErrorCode(failure) != ErrorCode.VERSION_UNCONFIRMED) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              CompletableFuture<QueryReply> stale =
+                  staleReads.runQuery(
+                      call.body(), deadline, view -> runInTime(call, view, deadline));
+              return stale != null ? stale : CompletableFuture.failedFuture(failure);
+            });
   }
 
   /**
@@ -198,7 +244,7 @@ final class Coordinator implements AutoCloseable {
 
   private CompletableFuture<Versions> confirmVersion(boolean mayDecline, Deadline deadline) {
     // If only this coordinator is cut off from the voters, the asker needs time to try another.
-    return graphs.confirmVersions(
+    return staleReads.confirmVersions(
         mayDecline ? QueryBudget.createFirstConfirmationDeadline(deadline) : deadline);
   }
 

@@ -84,6 +84,19 @@ final class CoordinatorHost implements AutoCloseable {
     return query;
   }
 
+  /**
+   * Blocks for up to a few seconds. It holds no lock meanwhile, since the event loop needs that.
+   */
+  void drainQueries() {
+    Coordinator running;
+    synchronized (this) {
+      running = coordinator;
+    }
+    if (running != null) {
+      running.drainQueries();
+    }
+  }
+
   boolean mayStandIn() {
     Member local = addressBook.findMember(transport.getLocalName());
     return StandIns.isSmallNetwork(addressBook)

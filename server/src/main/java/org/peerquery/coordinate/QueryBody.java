@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.execute.ExportRequest;
@@ -25,6 +26,7 @@ import org.peerquery.sql.SqlLimits;
 /**
  * The fields of a query request. They are streamed, so an asking peer loads no object mapper.
  *
+ * @param maxStalenessMillis how old a confirmation may be while the voters give none; 0 for none
  * @param row the cells of the row to trace
  */
 record QueryBody(
@@ -34,9 +36,13 @@ record QueryBody(
     OptionalLong version,
     CoverageForm coverageForm,
     List<@Nullable Object> row,
-    @Nullable ExportRequest export) {
+    @Nullable ExportRequest export,
+    long maxStalenessMillis) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
+
+  /** Bounds how long a member that was expelled beyond a partition can still search. */
+  static final long MAX_STALENESS_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** The longest SQL text has no room for more. */
   static final int MAX_PARAMETER_COUNT = SqlLimits.MAX_TEXT_LENGTH / 2;
@@ -50,7 +56,7 @@ record QueryBody(
       long timeoutMillis,
       OptionalLong version,
       CoverageForm coverageForm) {
-    this(sql, params, timeoutMillis, version, coverageForm, List.of(), null);
+    this(sql, params, timeoutMillis, version, coverageForm, List.of(), null, 0);
   }
 
   /** Reads a field whose value is null as absent. */
@@ -60,6 +66,7 @@ record QueryBody(
     List<@Nullable Object> params = List.of();
     List<@Nullable Object> row = List.of();
     long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
+    long maxStalenessMillis = 0;
     OptionalLong version = OptionalLong.empty();
     CoverageForm coverageForm = CoverageForm.FULL;
     try (JsonParser json = JSON_FACTORY.createParser(body)) {
@@ -75,20 +82,23 @@ record QueryBody(
           case "row" -> row = readRow(json);
           case "export" -> export = readExport(json);
           case "timeout_ms" -> timeoutMillis = readInteger(json, 1, MAX_TIMEOUT_MILLIS);
+          case "max_staleness_ms" ->
+              maxStalenessMillis = readInteger(json, 0, MAX_STALENESS_MILLIS);
           case "version" -> version = OptionalLong.of(readInteger(json, 0, Long.MAX_VALUE));
           case "coverage" -> coverageForm = CoverageForm.parseForm(json.getText());
           default ->
               throw createError(
                   "unknown field '"
                       + field
-                      + "'; the fields are sql, params, timeout_ms, version, coverage, export and, for a trace, row");
+                      + "'; the fields are sql, params, timeout_ms, version, max_staleness_ms, coverage, export and, for a trace, row");
         }
       }
       if (sql == null || json.nextToken() != null) {
         throw createError(
             "the body must be one JSON object with the field sql, such as {\"sql\": \"SELECT ...\"}");
       }
-      return new QueryBody(sql, params, timeoutMillis, version, coverageForm, row, export);
+      return new QueryBody(
+          sql, params, timeoutMillis, version, coverageForm, row, export, maxStalenessMillis);
     } catch (IOException | NumberFormatException | ArithmeticException e) {
       throw createError(
           "the body is not valid JSON: "

@@ -54,14 +54,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             transport,
             addressBook,
             ranking,
-            () ->
-                new Coordinator(
-                    transport.getLocalName(),
-                    graphs,
-                    dispatcher,
-                    counters,
-                    this::findFullName,
-                    transport::queueTask));
+            () -> new Coordinator(transport, graphs, dispatcher, counters, this::findFullName));
     this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);
   }
 
@@ -81,15 +74,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   /**
-   * Prepares this peer for its first query, once the member directory is loaded. The future waits
-   * for the warm-up only on a network's sole coordinator; any other passes queries on meanwhile.
+   * Prepares this peer for its first query, once the member directory is loaded. A coordinator
+   * waits for its warm-up, since a rolling restart stops the next one once this is ready.
    */
   public CompletableFuture<?> warmUp() {
     followMembers();
     // Loads the JSON parser's classes.
     QueryBody.parseBody("{\"sql\": \"\", \"params\": [1]}".getBytes(StandardCharsets.UTF_8));
-    return ranking.getCoordinators().equals(List.of(transport.getLocalName()))
-        ? getCoordinator().startWarmUp().getReadiness()
+    return ranking.getCoordinators().contains(transport.getLocalName())
+        ? getCoordinator().startWarmUp().getFirstRun()
         : CompletableFuture.completedFuture(null);
   }
 
@@ -194,6 +187,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         && call.body().version().isEmpty()
         && MappingGraph.isNonMemberError(failure, asker)
         && addressBook.findMember(asker) != null;
+  }
+
+  /** Lets the queries that this peer coordinates finish, and sends further ones elsewhere. */
+  public void drainQueries() {
+    host.drainQueries();
   }
 
   @Override

@@ -34,10 +34,11 @@ import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs queries without sending a message, so that the JIT has compiled the planner, and its memos
- * are filled, before users wait for them. It prefers the queries that this coordinator has just
- * declined, and otherwise derives some from the mappings. It runs on the first graph, and again
- * whenever the mappings have doubled, as they do while a network is set up.
+ * Runs queries so that the JIT has compiled their path, and the caches are filled, before users
+ * wait for them. It prefers the queries that this coordinator has just declined, which fetch real
+ * records. Otherwise it derives queries from the mappings, and sends no message for those. It runs
+ * on the first graph, and again whenever the mappings have doubled, as they do while a network is
+ * set up.
  */
 final class WarmUp {
   /** How long the warm-up runs although users' queries need this coordinator. */
@@ -66,23 +67,32 @@ final class WarmUp {
 
   private final GraphSource graphs;
   private final Supplier<QueryPipeline> pipeline;
+  private final Dispatcher dispatcher;
   private final Executor workers;
   private int warmedMappingCount = -1;
   private boolean running;
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
-  private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
+
   private final AtomicReference<@Nullable QueryCall> declinedQuery = new AtomicReference<>();
   private volatile Deadline rampUpEnd = Deadline.afterMillis(0);
 
-  private WarmUp(GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
+  private WarmUp(
+      GraphSource graphs,
+      Supplier<QueryPipeline> pipeline,
+      Dispatcher dispatcher,
+      Executor workers) {
+    this.dispatcher = dispatcher;
     this.graphs = graphs;
     this.pipeline = pipeline;
     this.workers = workers;
   }
 
   static WarmUp startWarmUp(
-      GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
-    WarmUp warmUp = new WarmUp(graphs, pipeline, workers);
+      GraphSource graphs,
+      Supplier<QueryPipeline> pipeline,
+      Dispatcher dispatcher,
+      Executor workers) {
+    WarmUp warmUp = new WarmUp(graphs, pipeline, dispatcher, workers);
     graphs.addGraphListener(warmUp::offerGraph);
     warmUp.offerGraph(graphs.getLatestGraph());
     return warmUp;
@@ -91,11 +101,6 @@ final class WarmUp {
   /** Completes when the first run has ended, or has lasted {@link #MAX_DECLINING_MILLIS}. */
   CompletableFuture<?> getFirstRun() {
     return firstRun;
-  }
-
-  /** Completes when the first run has ended, or has lasted {@link #BLOCKING_MILLIS}. */
-  CompletableFuture<?> getReadiness() {
-    return readiness;
   }
 
   /** Replaces any declined query that the warm-up has not yet taken. */
@@ -181,9 +186,7 @@ final class WarmUp {
       Deadline decliningEnd = Deadline.afterMillis(MAX_DECLINING_MILLIS);
       Deadline end = Deadline.afterMillis(MAX_DURATION_MILLIS);
       for (Mapping mapping : mappings.subList(0, Math.min(MAX_MAPPING_COUNT, mappings.size()))) {
-        if (blockingEnd.isExpired()) {
-          readiness.complete(null);
-        }
+
         if (decliningEnd.isExpired()) {
           endFirstRun();
         }
@@ -207,7 +210,6 @@ final class WarmUp {
     if (!firstRun.isDone()) {
       rampUpEnd = Deadline.afterMillis(RAMP_UP_MILLIS);
     }
-    readiness.complete(null);
     firstRun.complete(null);
   }
 
@@ -223,10 +225,14 @@ final class WarmUp {
       QueryCall call = declinedQuery.getAndSet(null);
       if (call == null) {
         String sql = deriveQuery(layout, filled, random);
-        call = sql == null ? null : createCall(mapping.target(), sql);
-      }
-      if (call != null) {
-        runQuery(offline, graph, call);
+        if (sql != null) {
+          runQuery(
+              offline,
+              NetworkView.createView(graph, Manifests.EMPTY),
+              createCall(mapping.target(), sql));
+        }
+      } else if (graphs.getLatestView() instanceof NetworkView view) {
+        runQuery(pipeline.get().withDispatcher(dispatcher), view, call);
       }
     }
   }
@@ -240,14 +246,10 @@ final class WarmUp {
     return new QueryCall(0, request, body);
   }
 
-  private static void runQuery(QueryPipeline offline, MappingGraph graph, QueryCall call) {
+  private static void runQuery(QueryPipeline pipeline, NetworkView view, QueryCall call) {
     try {
-      offline.runQuery(
-          call,
-          NetworkView.createView(graph, Manifests.EMPTY),
-          Deadline.afterMillis(BLOCKING_MILLIS),
-          SearchScheduler.IMMEDIATE,
-          () -> {});
+      pipeline.runQuery(
+          call, view, Deadline.afterMillis(BLOCKING_MILLIS), SearchScheduler.IMMEDIATE, () -> {});
     } catch (PeerQueryException e) {
       LoggerFactory.getLogger(WarmUp.class)
           .debug("A warm-up query was refused with {}", e.getCode());

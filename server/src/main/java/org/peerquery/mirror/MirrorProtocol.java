@@ -19,7 +19,7 @@ final class MirrorProtocol {
   static final int CHUNK_BYTES = 64 << 10;
 
   private static final long MIN_WORK_MILLIS = 30_000;
-private static final long MIN_UPDATE_MILLIS = 5_000;
+  private static final long MIN_UPDATE_MILLIS = 5_000;
   private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
 
   private MirrorProtocol() {}

@@ -54,7 +54,10 @@ final class SnapshotStager {
             .setByteCount(snapshot.getByteCount())
             .build()
             .toByteArray();
-    Deadline deadline = base != null && base.hasSnapshot() ? MirrorProtocol.createUpdateDeadline(snapshot.getByteCount()) : MirrorProtocol.createWorkDeadline(snapshot.getByteCount());
+    Deadline deadline =
+        base != null && base.hasSnapshot()
+            ? MirrorProtocol.createUpdateDeadline(snapshot.getByteCount())
+            : MirrorProtocol.createWorkDeadline(snapshot.getByteCount());
     Map<String, byte[]> replies =
         Tasks.collectReplies(
             assigned,

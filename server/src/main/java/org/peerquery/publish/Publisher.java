@@ -44,6 +44,7 @@ import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotProgress;
 import org.peerquery.storage.snapshot.SnapshotRetention;
 import org.peerquery.storage.snapshot.SnapshotStore;
+import org.peerquery.transport.Message;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -299,6 +300,17 @@ public final class Publisher implements AutoCloseable {
   }
 
   /** Cancels a running publish, which may still take effect if its manifest was sent. */
+  /** Answers a {@link PublicationCheck}. It does not block. */
+  public CompletableFuture<byte[]> handlePublicationCheck(Message request) {
+    if (hasLeft.getAsBoolean()
+        || !PublicationCheck.decodeCheck(request.payload())
+            .matchesMember(log, publishesSnapshots ? null : catalog.findLayout())) {
+      throw new PeerQueryException(
+          ErrorCode.PRECONDITION_FAILED, "peer '" + name + "' has left or published since");
+    }
+    return CompletableFuture.completedFuture(new byte[0]);
+  }
+
   @Override
   public void close() {
     isClosed = true;

@@ -28,6 +28,13 @@ final class QueryOptions {
           "A peer that has not replied after N milliseconds is unreached. Default: ${DEFAULT-VALUE}.")
   long timeoutMillis;
 
+  @Option(
+      names = "--max-staleness-ms",
+      paramLabel = "N",
+      description =
+          "While most voters are down, uses a version that was confirmed in the last N milliseconds.")
+  long maxStalenessMillis;
+
   @Mixin GraphVersionOption graphVersion = new GraphVersionOption();
 
   QueryOptions() {
@@ -56,6 +63,9 @@ final class QueryOptions {
       }
     }
     request.put("timeout_ms", timeoutMillis);
+    if (maxStalenessMillis != 0) {
+      request.put("max_staleness_ms", maxStalenessMillis);
+    }
     if (graphVersion.version != null) {
       request.put("version", graphVersion.version);
     }

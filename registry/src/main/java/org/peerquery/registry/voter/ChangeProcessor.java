@@ -1,15 +1,12 @@
 package org.peerquery.registry.voter;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeProcessor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeProcessor.class);
-  
+
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   /** A process that is not a member cannot fill the queue beyond this count. */
@@ -89,7 +86,7 @@ final class ChangeProcessor {
               tokens.issueToken(leadership.getTerm())));
     }
     PendingChange change = new PendingChange(message, request, new CompletableFuture<>());
-    
+
     int byteCount = message.payload().length;
     unansweredChanges.add(change);
     var _ =
@@ -107,7 +104,9 @@ final class ChangeProcessor {
       change
           .reply()
           .complete(new ChangeReply.Retry(null, false, "the leader's queue of changes is full"));
-    } else if (ChangeQueue.isEdit(change)) { refuseLateEdits(); }
+    } else if (ChangeQueue.isEdit(change)) {
+      refuseLateEdits();
+    }
     return change.reply();
   }
 
@@ -135,13 +134,19 @@ final class ChangeProcessor {
         }
       }
     } catch (InterruptedException e) {
-      unansweredChanges.stream().filter(queue::removeChange).forEach(change -> change.reply().complete(redirects.apply(false)));
+      unansweredChanges.stream()
+          .filter(queue::removeChange)
+          .forEach(change -> change.reply().complete(redirects.apply(false)));
     }
   }
 
   private void refuseLateEdits() {
     for (PendingChange edit : queue.removeLateEdits()) {
-      edit.reply().complete(new ChangeReply.Refused(ErrorCode.OVERLOADED, "more edits are waiting than the registry can check in time, so this one was not saved; retry later"));
+      edit.reply()
+          .complete(
+              new ChangeReply.Refused(
+                  ErrorCode.OVERLOADED,
+                  "more edits are waiting than the registry can check in time, so this one was not saved; retry later"));
     }
   }
 
@@ -161,13 +166,16 @@ final class ChangeProcessor {
 
   private void processBatch(Leadership leadership, PendingChange first) {
     List<PendingChange> batch = new ArrayList<>(List.of(first));
-long startNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
     try {
       List<ChangeReply> replies =
           changesGroup(first)
               ? List.of(processGroupChange(leadership, first))
               : saveBatch(leadership, batch, true);
-if (ChangeQueue.isEdit(first)) { queue.recordEdits(batch.size(), System.nanoTime() - startNanos); refuseLateEdits(); }
+      if (ChangeQueue.isEdit(first)) {
+        queue.recordEdits(batch.size(), System.nanoTime() - startNanos);
+        refuseLateEdits();
+      }
       for (int index = 0; index < batch.size(); index++) {
         batch.get(index).reply().complete(replies.get(index));
       }

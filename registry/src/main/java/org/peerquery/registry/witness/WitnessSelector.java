@@ -18,10 +18,20 @@ record WitnessSelector(Directory directory, String voter) {
    * fewest witnesses.
    */
   List<String> listCandidates() {
-    List<Member> nonVoters = directory.rankMembers(voter).stream().filter(member -> !member.hasRole(Role.VOTER)).toList();
-List<Member> ordinaryMembers = Sites.spreadMembers(nonVoters, List.of()).stream().limit(MAX_ORDINARY_CANDIDATE_COUNT).toList();
-List<Member> otherVoters = directory.listVoters().stream().filter(member -> !member.name().equals(voter)).toList();
-return Stream.concat(ordinaryMembers.stream(), Sites.spreadMembers(otherVoters, ordinaryMembers).stream()).map(Member::name).toList();
+    List<Member> nonVoters =
+        directory.rankMembers(voter).stream()
+            .filter(member -> !member.hasRole(Role.VOTER))
+            .toList();
+    List<Member> ordinaryMembers =
+        Sites.spreadMembers(nonVoters, List.of()).stream()
+            .limit(MAX_ORDINARY_CANDIDATE_COUNT)
+            .toList();
+    List<Member> otherVoters =
+        directory.listVoters().stream().filter(member -> !member.name().equals(voter)).toList();
+    return Stream.concat(
+            ordinaryMembers.stream(), Sites.spreadMembers(otherVoters, ordinaryMembers).stream())
+        .map(Member::name)
+        .toList();
   }
 
   /** Returns the best group among {@code runningMembers}, which has too few if they are. */
