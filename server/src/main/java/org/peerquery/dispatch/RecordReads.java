@@ -223,7 +223,8 @@ final class RecordReads {
       if (waiters != null) {
         dispatch.counters().sharedFetches.increment();
         waiters.add(entry -> handleSharedEntry(fetch, entry));
-      } else {
+      } else if (!acceptEntry(fetch.miss, cache.findEntry(fetch.miss.key))) {
+        // The second lookup finds a reply that has arrived during the screening.
         requests.add(sharedScope == null ? createRequest(fetch) : shareFetch(fetch, sharedScope));
       }
     }
