@@ -26,7 +26,7 @@ public record RowOrder(List<SortKey> keys) implements Comparator<Row> {
     return 0;
   }
 
-  private static int compareCells(
+  public static int compareCells(
       @Nullable Object left, @Nullable Object right, boolean descending) {
     if (left == null || right == null) {
       return Boolean.compare(left == null, right == null);

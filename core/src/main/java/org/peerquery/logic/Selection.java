@@ -92,8 +92,13 @@ public record Selection(
    * may omit each that an earlier one subsumes, so a page can be short although more follow.
    *
    * @param order the leading sort keys; the other columns break ties, ascending from left to right
+   * @param totalRowCount how many rows of all peers together are probably needed, or 0; never sent
    */
-  public record Page(List<SortKey> order, @Nullable Row after) {
+  public record Page(List<SortKey> order, @Nullable Row after, int totalRowCount) {
+    public Page(List<SortKey> order, @Nullable Row after) {
+      this(order, after, 0);
+    }
+
     public Page {
       order = List.copyOf(order);
     }

@@ -1,5 +1,6 @@
 package org.peerquery.logic;
 
+import java.util.Objects;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,23 @@ import org.peerquery.model.UnreachedReason;
  * @param hasMore whether rows follow the requested page
  * @param failure null only if the peer reported the end of its results or of the page
  * @param stateId equal in two results of one peer only if they are of the same committed state
+ * @param cutoff null unless the coordinator has cut the page short, possibly to no rows
  */
 public record SubqueryResult(
-    List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId) {
+    List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId, @Nullable Cutoff cutoff) {
+  /** No row of a later page has an earlier value than {@code nextValue} in the leading sort key. */
+  public record Cutoff(@Nullable Object nextValue) {}
+
   public static final SubqueryResult EMPTY = new SubqueryResult(List.of(), false, null);
 
   /** The limit on one result, of which sending makes several copies. */
   public static final int MAX_ENCODED_BYTES =
       (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  public SubqueryResult(
+      List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId) {
+    this(rows, hasMore, failure, stateId, null);
+  }
 
   /** Creates a result that names no state yet. */
   public SubqueryResult(List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure) {
@@ -28,13 +38,14 @@ public record SubqueryResult(
   }
 
   public SubqueryResult withStateId(long newStateId) {
-    return new SubqueryResult(rows, hasMore, failure, newStateId);
+    return new SubqueryResult(rows, hasMore, failure, newStateId, cutoff);
   }
 
   /** Returns whether the two differ at most in their state and in the order of their rows. */
   public boolean hasSameRows(SubqueryResult other) {
     return hasMore == other.hasMore
         && failure == other.failure
+        && Objects.equals(cutoff, other.cutoff)
         && rows.size() == other.rows.size()
         && new HashSet<>(rows).containsAll(other.rows);
   }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * A set of byte strings that only grows, and numbers them in the order of insertion. They share
  * pages, so an element takes about 15 bytes besides its own and is no object for the collector.
- * Only {@link #getElement} needs no lock.
+ * It holds fewer than 2^24. Only {@link #getElement} needs no lock.
  */
 final class ByteStringSet {
   private static final int OFFSET_BITS = 14;
@@ -19,12 +19,14 @@ final class ByteStringSet {
 
   private static final int WHOLE_PAGE_OFFSET = PAGE_BYTES - 1;
 
+  private static final int INDEX_MASK = (1 << 24) - 1;
+
   private volatile byte[][] pages = new byte[4][];
 
   /** By element, its page's index above {@link #OFFSET_BITS}, and its offset below. */
   private volatile int[] positions = new int[4];
 
-  /** A used slot holds an element's index plus 1. */
+  /** A used slot holds an element's index plus 1 in {@link #INDEX_MASK}, and bits of its hash above. */
   private int[] slots = new int[8];
 
   private int elementCount;
@@ -37,18 +39,19 @@ final class ByteStringSet {
   int addElement(ByteString element) {
     int slot = findSlot(element);
     if (slots[slot] != 0) {
-      return slots[slot] - 1;
+      return (slots[slot] & INDEX_MASK) - 1;
     }
     if (elementCount == positions.length) {
       positions = Arrays.copyOf(positions, elementCount + elementCount / 2);
     }
     int position = copyElement(element);
     positions[elementCount++] = position;
-    slots[slot] = elementCount;
+    slots[slot] = computeTag(element) | elementCount;
     if (3L * elementCount > 2L * slots.length) {
       slots = new int[2 * slots.length];
       for (int index = 0; index < elementCount; index++) {
-        slots[findSlot(getElement(index))] = index + 1;
+        ByteString stored = getElement(index);
+        slots[findSlot(stored)] = computeTag(stored) | (index + 1);
       }
     }
     return elementCount - 1;
@@ -56,7 +59,7 @@ final class ByteStringSet {
 
   /** Returns -1 if {@code element} is absent. */
   int findIndex(ByteString element) {
-    return slots[findSlot(element)] - 1;
+    return (slots[findSlot(element)] & INDEX_MASK) - 1;
   }
 
   /** Returns a view, which never changes. */
@@ -82,10 +85,19 @@ final class ByteStringSet {
     int mask = slots.length - 1;
     int slot = (element.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
     // Steps of 1, 2, 3 and so on visit every slot of a table whose length is a power of two.
-    for (int step = 1; slots[slot] != 0 && !getElement(slots[slot] - 1).equals(element); step++) {
+    int tag = computeTag(element);
+    for (int step = 1; slots[slot] != 0; step++) {
+      if ((slots[slot] & ~INDEX_MASK) == tag
+          && getElement((slots[slot] & INDEX_MASK) - 1).equals(element)) {
+        break;
+      }
       slot = (slot + step) & mask;
     }
     return slot;
+  }
+
+  private static int computeTag(ByteString element) {
+    return (element.hashCode() * 0x85EBCA6B) & ~INDEX_MASK;
   }
 
   /** Returns the position of the copy. */

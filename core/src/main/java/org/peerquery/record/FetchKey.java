@@ -9,18 +9,16 @@ import org.peerquery.wire.Messages;
 /** A {@link Locator} with encoded values. It is equal for fetches of the same anchor rows. */
 public final class FetchKey {
   private final Locator.Structure structure;
+
+  /** An encoded selection with a filter for each domain. */
   private final ByteString values;
+
+  private final int hash;
 
   FetchKey(Locator.Structure structure, ByteString values) {
     this.structure = structure;
     this.values = values;
-  }
-
-  static FetchKey encodeLocator(Locator locator) {
-    return new FetchKey(
-        locator.structure(),
-        Messages.wrapBytes(
-            SelectionCodec.encodeSelection(new Selection(locator.listFilters(), null, 0))));
+    hash = 31 * structure.hashCode() + values.hashCode();
   }
 
   Locator decodeLocator() {
@@ -48,6 +46,6 @@ public final class FetchKey {
 
   @Override
   public int hashCode() {
-    return 31 * structure.hashCode() + values.hashCode();
+    return hash;
   }
 }

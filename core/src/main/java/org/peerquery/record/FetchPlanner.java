@@ -393,8 +393,13 @@ final class FetchPlanner {
   }
 
   private static boolean hasCodeList(Term term) {
-    return term instanceof Term.Call call
-        && (call.function() instanceof ValueFunction.CodeList
-            || call.arguments().stream().anyMatch(FetchPlanner::hasCodeList));
+    if (!(term instanceof Term.Call call)) {
+      return false;
+    }
+    boolean isFound = call.function() instanceof ValueFunction.CodeList;
+    for (int index = 0; index < call.getArgumentCount() && !isFound; index++) {
+      isFound = hasCodeList(call.getArgument(index));
+    }
+    return isFound;
   }
 }

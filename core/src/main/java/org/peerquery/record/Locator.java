@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerquery.logic.Domain;
@@ -23,7 +24,23 @@ record Locator(Structure structure, List<Domain> domains) {
   }
 
   /** A locator without its values. Each branch needs one row that passes all its terms. */
-  record Structure(JoinPath anchor, List<Branch> branches) {}
+  record Structure(JoinPath anchor, List<Branch> branches, int hash) {
+    Structure(JoinPath anchor, List<Branch> branches) {
+      this(anchor, branches, 31 * anchor.hashCode() + branches.hashCode());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Structure structure
+          && anchor.equals(structure.anchor)
+          && branches.equals(structure.branches);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   /** Variable i of each of {@code terms} is column i of the row that {@code path} leads to. */
   record Branch(JoinPath path, List<Term> terms) {}

@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import org.peerquery.model.Row;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +20,7 @@ public final class RecordFetch {
   private final RecordSchema schema;
   private final Locator locator;
   private final BitSet neededShape = new BitSet();
+  private final BitSet goalFeatures = new BitSet();
   private final List<int[]> goals = new ArrayList<>();
 
   RecordFetch(RecordSchema schema, Locator locator) {
@@ -30,7 +32,10 @@ public final class RecordFetch {
   void addGoal(int[] goal, List<RecordFeature> features) {
     goals.add(goal);
     for (int feature : goal) {
-      neededShape.or(features.get(feature).factor().getShape());
+      if (!goalFeatures.get(feature)) {
+        goalFeatures.set(feature);
+        neededShape.or(features.get(feature).factor().getShape());
+      }
     }
   }
 
@@ -38,12 +43,17 @@ public final class RecordFetch {
     return locator;
   }
 
+  /** Returns the features of all goals, in a set not to be modified. */
+  BitSet getFeatures() {
+    return goalFeatures;
+  }
+
   List<int[]> getGoals() {
     return goals;
   }
 
-  public FetchKey createKey() {
-    return FetchKey.encodeLocator(locator);
+  public FetchKey createKey(KeyEncoder encoder) {
+    return encoder.encodeLocator(locator);
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.peerquery.record;
 
+import java.util.ArrayList;
+import org.peerquery.model.SortKey;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,21 +64,41 @@ public final class RecordPlan {
    * Passes {@code rowConsumer} the rows of the goals of {@code fetch} that pass {@code filters}.
    * They can repeat, and can subsume each other.
    *
+   * @param range if not null, only its rows are passed, and other records are hardly evaluated
    * @param workListener runs for about each row that is read or built, and may throw
    */
   public void translateRecords(
       RecordFetch fetch,
       RecordSet records,
       List<Selection.Filter> filters,
+      @Nullable SortRange range,
       Runnable workListener,
       Consumer<Row> rowConsumer) {
     List<Row> anchorRows =
         records.getRows(fetch.getLocator().structure().anchor().getAnchorTable());
-    if (!anchorRows.isEmpty()) {
-      RecordTranslator translator =
-          new RecordTranslator(
-              features, columnCount, strictColumns, filters, records, workListener, rowConsumer);
-      for (Row anchorRow : anchorRows) {
+    if (anchorRows.isEmpty()) {
+      return;
+    }
+    BitSet sortFeatures = new BitSet();
+    Consumer<Row> consumer = rowConsumer;
+    if (range != null) {
+      int column = range.getKey().column();
+      fetch.getFeatures().stream()
+          .filter(feature -> features.get(feature).findCell(column) != null)
+          .forEach(sortFeatures::set);
+      consumer =
+          row -> {
+            if (range.acceptValue(row.get(column))) {
+              rowConsumer.accept(row);
+            }
+          };
+    }
+    RecordTranslator translator =
+        new RecordTranslator(
+            features, columnCount, strictColumns, filters, records, workListener, consumer);
+    for (Row anchorRow : anchorRows) {
+      if (range == null
+          || range.acceptValue(translator.findFirstValue(anchorRow, sortFeatures, range.getKey()))) {
         translator.translateRecord(anchorRow, fetch.getGoals());
       }
     }

@@ -82,12 +82,15 @@ public final class RecordSchema {
         sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
     BitSet shape = (BitSet) neededShape.clone();
     shape.or(shared);
-    List<JoinPath> shapePaths = listPaths(shape);
-    shared.or(shape);
-    shapePaths.stream().filter(JoinPath::repeatsTable).forEach(path -> shared.clear(path.getId()));
-    RecordQuery query =
-        queries.computeIfAbsent(
-            new RequestKey(locator, shape), _ -> new RecordQuery(this, locator, shape, shapePaths));
+    RequestKey key = new RequestKey(locator, shape);
+    RecordQuery query = queries.get(key);
+    if (query == null) {
+      List<JoinPath> shapePaths = listPaths(shape);
+      shared.or(shape);
+      shapePaths.stream().filter(JoinPath::repeatsTable).forEach(path -> shared.clear(path.getId()));
+      query = new RecordQuery(this, locator, shape, shapePaths);
+      queries.put(key, query);
+    }
     if (queries.size() > MAX_CACHED_REQUEST_COUNT) {
       queries.pollFirstEntry();
     }

@@ -28,6 +28,10 @@ public final class RecordSet {
     rowsByTable.forEach((tableIndex, rows) -> tables.add(TableRows.ofRows(tableIndex, rows)));
   }
 
+  public boolean isEmpty() {
+    return tables.isEmpty();
+  }
+
   List<TableRows> getTables() {
     return tables;
   }

@@ -48,10 +48,9 @@ public final class RecordStore {
   }
 
   /** Returns cached records that serve {@code fetch}, and were fetched for a wider locator. */
-  public @Nullable RecordSet findWiderRecords(RecordFetch fetch) {
-    for (Locator locator : WiderLocators.listLocators(fetch.getLocator())) {
-      FetchOutcome outcome =
-          hasStructure(locator.structure()) ? findOutcome(FetchKey.encodeLocator(locator)) : null;
+  public @Nullable RecordSet findWiderRecords(RecordFetch fetch, KeyEncoder encoder) {
+    for (FetchKey key : encoder.listWiderKeys(fetch.getLocator(), this::hasStructure)) {
+      FetchOutcome outcome = findOutcome(key);
       RecordSet records = outcome == null ? null : outcome.records();
       if (records != null && fetch.isServedBy(records)) {
         return records;

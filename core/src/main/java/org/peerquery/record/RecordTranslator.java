@@ -1,5 +1,8 @@
 package org.peerquery.record;
 
+import java.util.Objects;
+import org.peerquery.logic.RowOrder;
+import org.peerquery.model.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,6 +66,24 @@ final class RecordTranslator {
       }
     }
     flushRows();
+  }
+
+  /** Returns the first value in the order of {@code key} that {@code sortFeatures} give its column. */
+  @Nullable Object findFirstValue(Row anchorRow, BitSet sortFeatures, SortKey key) {
+    Object first = null;
+    for (int index = sortFeatures.nextSetBit(0); index >= 0; index = sortFeatures.nextSetBit(index + 1)) {
+      RecordFeature feature = features.get(index);
+      RecordFeature.Cell cell = Objects.requireNonNull(feature.findCell(key.column()));
+      workListener.run();
+      for (@Nullable Object[] slots : feature.factor().listTuples(anchorRow, records, workListener)) {
+        Object value = convertSlots(cell, slots);
+        if (RowOrder.compareCells(value, first, key.descending()) < 0
+            && acceptsCell(key.column(), value)) {
+          first = value;
+        }
+      }
+    }
+    return first;
   }
 
   private boolean hasTuples(int[] goal, Row anchorRow) {

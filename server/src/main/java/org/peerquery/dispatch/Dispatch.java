@@ -34,7 +34,7 @@ record Dispatch(
   /** Returns null if {@code peer} has no summary, or one that may exclude too much. */
   @Nullable DataSummary findSummary(String peer) {
     DataSummary summary = summaries.findSummary(peer);
-    Layout layout = layouts.get(peer);
+    Layout layout = summary == null || summary.hasPeriods() ? null : layouts.get(peer);
     return summary != null && layout != null && summary.mayLackPeriods(layout) ? null : summary;
   }
 

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.KeyEncoder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -99,8 +100,8 @@ final class RecordCache {
   }
 
   /** See {@link RecordStore#findWiderRecords}. */
-  @Nullable RecordSet findWiderRecords(State state, RecordFetch fetch) {
-    return state.store.findWiderRecords(fetch);
+  @Nullable RecordSet findWiderRecords(State state, RecordFetch fetch, KeyEncoder encoder) {
+    return state.store.findWiderRecords(fetch, encoder);
   }
 
   /** Keeps the records of {@code key} if {@code entry} has none. A full cache ignores it. */

@@ -1,5 +1,7 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.KeyEncoder;
+import org.peerquery.storage.operator.PageBound;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -125,6 +127,7 @@ final class RecordReads {
               fetches,
               Arrays.stream(recordSets).map(Objects::requireNonNull).toList(),
               dispatch.selectRows(member),
+ pageBound,
               dispatch.header().deadline());
       return result == null ? null : result.withStateId(stateId);
     }
@@ -146,6 +149,8 @@ final class RecordReads {
   private final ResultCollector collector;
   private final List<Read> incompleteReads = new ArrayList<>();
   private final List<Fetch> fetchesToSend = new ArrayList<>();
+  private final KeyEncoder keyEncoder = new KeyEncoder();
+  private final @Nullable PageBound pageBound;
   private int rowLimit;
   private long replyBytes;
 
@@ -156,6 +161,7 @@ final class RecordReads {
     this.dispatch = dispatch;
     this.members = members;
     this.cache = cache;
+    this.pageBound = PageBound.createBound(dispatch.selection());
     this.collector = dispatch.collector();
   }
 
@@ -280,9 +286,9 @@ final class RecordReads {
       read.setRecords(fetchIndex, RecordSet.EMPTY);
       return;
     }
-    RecordKey key = new RecordKey(read.state, fetch.createKey());
+    RecordKey key = new RecordKey(read.state, fetch.createKey(keyEncoder));
     if (!read.offerEntry(fetchIndex, cache.findEntry(key))) {
-      RecordSet wider = cache.findWiderRecords(read.state, fetch);
+      RecordSet wider = cache.findWiderRecords(read.state, fetch, keyEncoder);
       if (wider == null) {
         read.misses.add(new Miss(read, fetchIndex, key, fetch.createRequest(), missingFilters));
       } else {

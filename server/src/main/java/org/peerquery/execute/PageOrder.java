@@ -1,5 +1,7 @@
 package org.peerquery.execute;
 
+import java.util.function.IntFunction;
+import org.peerquery.logic.SubqueryResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,18 +74,7 @@ record PageOrder(
   boolean canPrecede(PeerSubquery subquery, Row lastRow, Row answerRow) {
     @Nullable Object[] bound = answerRow.toList().toArray();
     for (int column : leadingColumns) {
-      Output output = JoinState.findOutput(join, column);
-      bound[column] =
-          output == null
-              ? null
-              : switch (output.term()) {
-                case Term.Variable(int variable) ->
-                    lastRow.get(component.variables().indexOf(variable));
-                case Term.Constant(Object value) -> value;
-                case Term.Call _ ->
-                    throw new IllegalStateException(
-                        "leading column " + column + " is a function call");
-              };
+      bound[column] = computeCell(column, lastRow::get);
     }
     int order = answerOrder.compare(new Row(bound), answerRow);
     if (order < 0 || (order == 0 && leadingColumns.size() < join.columnCount())) {
@@ -104,6 +95,38 @@ record PageOrder(
       }
     }
     return false;
+  }
+
+  /** Returns whether a row from {@code cutoff} on could yield an answer row up to {@code answerRow}. */
+  boolean canPrecede(SubqueryResult.Cutoff cutoff, Row answerRow) {
+    @Nullable Object[] bound = answerRow.toList().toArray();
+    for (int column : leadingColumns) {
+      bound[column] = computeCell(column, _ -> cutoff.nextValue());
+      Output output = JoinState.findOutput(join, column);
+      if (output != null && output.term() instanceof Term.Variable) {
+        if (bound[column] instanceof Number exact
+            && answerRow.get(column) instanceof Number rounded
+            && Fraction.mayRoundEqually(exact, rounded)) {
+          return true;
+        }
+        break;
+      }
+    }
+    return answerOrder.compare(new Row(bound), answerRow) <= 0;
+  }
+
+  /** Returns the cell of a leading column, given those of the component's row. */
+  private @Nullable Object computeCell(int answerColumn, IntFunction<@Nullable Object> cells) {
+    Output output = JoinState.findOutput(join, answerColumn);
+    return output == null
+        ? null
+        : switch (output.term()) {
+          case Term.Variable(int variable) -> cells.apply(component.variables().indexOf(variable));
+          case Term.Constant(Object value) -> value;
+          case Term.Call _ ->
+              throw new IllegalStateException(
+                  "leading column " + answerColumn + " is a function call");
+        };
   }
 
   private boolean canYieldFraction(PeerSubquery subquery, int answerColumn) {

@@ -1,5 +1,6 @@
 package org.peerquery.execute;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,13 +67,11 @@ final class PagedJoin {
    */
   @Nullable CompletableFuture<Void> fetchNextPages(@Nullable Row lastNeededRow) {
     Predicate<Cursor> isBehind =
-        cursor ->
-            lastNeededRow == null
-                || order.canPrecede(cursor.subquery(), cursor.lastRow(), lastNeededRow);
+        cursor -> lastNeededRow == null || canPrecede(cursor, lastNeededRow);
     List<Cursor> behind =
         cursors.stream()
             .filter(isBehind)
-            .sorted(Comparator.comparing(Cursor::lastRow, new RowOrder(order.componentKeys())))
+            .sorted(Comparator.comparing(Cursor::lastRow, Comparator.nullsLast(new RowOrder(order.componentKeys()))))
             .toList();
     cursors.removeIf(isBehind);
     int maxRowCount = execution.getLimits().maxRowCount();
@@ -93,6 +92,12 @@ final class PagedJoin {
     return Execution.combineFutures(requests).thenCompose(_ -> joinPage(page));
   }
 
+  private boolean canPrecede(Cursor cursor, Row answerRow) {
+    return cursor.cutoff() != null
+        ? order.canPrecede(cursor.cutoff(), answerRow)
+        : order.canPrecede(cursor.subquery(), Objects.requireNonNull(cursor.lastRow()), answerRow);
+  }
+
   /** Returns twice each peer's even share of the needed rows, within the bounds. */
   private int computePageSize(int peerCount) {
     int divisor = Math.max(1, peerCount);
@@ -105,10 +110,12 @@ final class PagedJoin {
 
   private CompletableFuture<Void> fetchPage(
       List<PeerSubquery> subqueries, @Nullable Row after, int pageSize, SourcedRows page) {
+    // A join with further components can discard any number of rows.
+    int totalRowCount = subqueries.size() > 1 && order.join().components().size() == 1 ? neededRowCount : 0;
     Selection selection =
         state
             .getFilters(order.component())
-            .createSelection(new Selection.Page(order.componentKeys(), after), pageSize);
+            .createSelection(new Selection.Page(order.componentKeys(), after, totalRowCount), pageSize);
     return execution
         .dispatchSubqueries(subqueries, selection)
         .thenAccept(
@@ -119,7 +126,8 @@ final class PagedJoin {
                 execution.acceptResult(subquery.peer(), result, page);
                 fetchedRowCount += result.rows().size();
                 if (result.hasMore() && result.failure() == null) {
-                  cursors.add(new Cursor(subquery, result.rows().getLast()));
+                  Row lastRow = result.rows().isEmpty() ? after : result.rows().getLast();
+ cursors.add(new Cursor(subquery, lastRow, result.cutoff()));
                 }
               }
             });
@@ -131,5 +139,6 @@ final class PagedJoin {
         .thenAccept(finished -> finished.projectRows(answerRows));
   }
 
-  private record Cursor(PeerSubquery subquery, Row lastRow) {}
+  /** {@code lastRow} is null only if a {@code cutoff} has left the first page empty. */
+  private record Cursor(PeerSubquery subquery, @Nullable Row lastRow, SubqueryResult.@Nullable Cutoff cutoff) {}
 }

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.findSummary;
@@ -152,6 +153,7 @@ class LiveCommitTest {
                       fetches,
                       fetches.stream().map(this::getRecords).toList(),
                       selection,
+ null,
                       Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS)))
               .rows();
       List<Row> expected =
@@ -164,7 +166,7 @@ class LiveCommitTest {
   }
 
   private RecordSet getRecords(RecordFetch fetch) {
-    RecordSet records = cachedRecords.get(fetch.createKey());
+    RecordSet records = cachedRecords.get(fetch.createKey(new KeyEncoder()));
     RecordRequest request = fetch.createRequest();
     List<Row> rows =
         readRows(request.getSubquery(), Subqueries.selectAll().withFilters(request.getFilters()));
@@ -173,7 +175,7 @@ class LiveCommitTest {
       return records;
     }
     records = request.readRecords(rows);
-    cachedRecords.put(fetch.createKey(), records);
+    cachedRecords.put(fetch.createKey(new KeyEncoder()), records);
     return records;
   }
 

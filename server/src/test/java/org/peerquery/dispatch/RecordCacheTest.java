@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -119,7 +120,7 @@ class RecordCacheTest {
   }
 
   private RecordKey createKey(String peer, String prefix) {
-    return new RecordKey(cache.findState(peer, 1, 0), createFetch(prefix).createKey());
+    return new RecordKey(cache.findState(peer, 1, 0), createFetch(prefix).createKey(new KeyEncoder()));
   }
 
   private void putNames(String peer, String prefix, List<String> names) {
@@ -139,6 +140,7 @@ class RecordCacheTest {
         createFetch(prefix),
         entry.records(),
         List.of(),
+ null,
         () -> {},
         row -> names.add((String) row.get(0)));
     return names;

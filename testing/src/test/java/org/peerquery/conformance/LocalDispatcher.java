@@ -1,5 +1,7 @@
 package org.peerquery.conformance;
 
+import org.peerquery.storage.operator.PageBound;
+import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -75,6 +77,7 @@ final class LocalDispatcher implements Dispatcher {
       Deadline deadline,
       ProgressListener listener) {
     Selection received = SelectionCodec.decodeSelection(SelectionCodec.encodeSelection(selection));
+    PageBound bound = PageBound.createBound(selection);
     List<SubqueryResult> results = new ArrayList<>();
     for (PeerSubquery subquery : subqueries) {
       Integer replyCount =
@@ -90,7 +93,7 @@ final class LocalDispatcher implements Dispatcher {
       }
       results.add(SelectionCodec.decodeResult(SelectionCodec.encodeResult(result)));
       SubqueryResult translated =
-          result.failure() == null ? translateRecords(subquery, received, deadline) : null;
+          result.failure() == null ? translateRecords(subquery, received, bound, deadline) : null;
       if (translated != null) {
         if (received.count() == null) {
           assertSameRows(subquery, received, translated, results.getLast());
@@ -105,7 +108,7 @@ final class LocalDispatcher implements Dispatcher {
 
   /** Returns null if the subquery cannot run on fetched records. */
   private SubqueryResult translateRecords(
-      PeerSubquery subquery, Selection selection, Deadline deadline) {
+      PeerSubquery subquery, Selection selection, PageBound bound, Deadline deadline) {
     RecordPlan plan = selection.snapshot() == null ? RecordBody.findRecordPlan(subquery) : null;
     List<RecordFetch> fetches =
         plan == null ? null : plan.listFetches(selection.filters(), (_, _, _) -> false);
@@ -117,8 +120,8 @@ final class LocalDispatcher implements Dispatcher {
       RecordStore store =
           recordStores.computeIfAbsent(
               subquery.peer(), _ -> new RecordStore(SEGMENT_BYTES, new AtomicLong()));
-      FetchOutcome cached = store.findOutcome(fetch.createKey());
-      RecordSet records = cached == null ? store.findWiderRecords(fetch) : cached.records();
+      FetchOutcome cached = store.findOutcome(fetch.createKey(new KeyEncoder()));
+      RecordSet records = cached == null ? store.findWiderRecords(fetch, new KeyEncoder()) : cached.records();
       if (records == null || !fetch.isServedBy(records)) {
         RecordRequest request = fetch.createRequest();
         SubqueryResult fetched =
@@ -133,12 +136,12 @@ final class LocalDispatcher implements Dispatcher {
           return null;
         }
         store.putOutcome(
-            fetch.createKey(), new FetchOutcome(request.readRecords(fetched.rows()), 0));
-        records = store.findOutcome(fetch.createKey()).records();
+            fetch.createKey(new KeyEncoder()), new FetchOutcome(request.readRecords(fetched.rows()), 0));
+        records = store.findOutcome(fetch.createKey(new KeyEncoder())).records();
       }
       recordSets.add(records);
     }
-    return RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, deadline);
+    return RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, bound, deadline);
   }
 
   /**
@@ -147,7 +150,7 @@ final class LocalDispatcher implements Dispatcher {
    */
   private void assertSameCountedRows(PeerSubquery subquery, Selection count, Deadline deadline) {
     Selection rows = new Selection(count.filters(), null, Integer.MAX_VALUE / 2);
-    SubqueryResult translated = translateRecords(subquery, rows, deadline);
+    SubqueryResult translated = translateRecords(subquery, rows, null, deadline);
     SubqueryResult expected =
         evaluateSubquery(subquery.peer(), subquery.peer(), subquery.subquery(), rows, deadline);
     if (translated != null && expected.failure() == null) {

@@ -1,5 +1,6 @@
 package org.peerquery.storage.operator;
 
+import org.peerquery.record.SortRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,19 @@ public final class RecordEvaluation {
    * Returns the result without a state id, or null if a limit leaves it to the member.
    *
    * @param recordSets for each of {@code fetches} a set that serves it, all of one state
+   * @param bound that of all members' results for {@code selection}, which can cut this one short
    */
   public static @Nullable SubqueryResult evaluateRecords(
       RecordPlan plan,
       List<RecordFetch> fetches,
       List<RecordSet> recordSets,
       Selection selection,
+      @Nullable PageBound bound,
       Deadline deadline) {
+    if (recordSets.stream().allMatch(RecordSet::isEmpty)) {
+      return SubqueryResult.EMPTY;
+    }
+    SortRange range = bound == null ? null : bound.createRange();
     WorkBudget budget = new WorkBudget(deadline, WORK_NANOS, WorkBudget.UNLIMITED, null);
     ResultCollector collector =
         new ResultCollector(selection, plan.getGoalCount(), MAX_RESULT_BYTES, budget);
@@ -45,10 +52,17 @@ public final class RecordEvaluation {
                       fetches.get(index),
                       recordSets.get(index),
                       selection.filters(),
+ range,
                       () -> budget.chargeRows(1),
                       collector::addRow);
                 }
-                return collector.buildResult();
+                SubqueryResult result = collector.buildResult();
+                if (bound != null) {
+                  bound.addRows(result.rows());
+                }
+                return range == null || range.findCutoff() == null || result.hasMore()
+                    ? result
+                    : new SubqueryResult(result.rows(), true, null, 0, range.findCutoff());
               });
     } catch (WorkBudget.StoppedException stopped) {
       // A larger request follows a probe that overflows.

@@ -126,9 +126,13 @@ public final class DataSummary {
     return id == 0 ? 1 : id;
   }
 
+  public boolean hasPeriods() {
+    return periodRevision >= Messages.PERIOD_REVISION;
+  }
+
   /** Returns whether the filters may lack a period that this release reads in {@code layout}. */
   public boolean mayLackPeriods(Layout layout) {
-    return periodRevision < Messages.PERIOD_REVISION
+    return !hasPeriods()
         && layout.tables().stream()
             .flatMap(table -> table.columns().stream())
             .anyMatch(column -> column.type() == ValueType.PERIOD);

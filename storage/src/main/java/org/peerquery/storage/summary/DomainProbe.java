@@ -43,7 +43,10 @@ final class DomainProbe {
   /** Empty if {@code points} is set. */
   private final Condition[] intervals;
 
+  private final boolean isApplicable;
+
   DomainProbe(Domain domain) {
+    isApplicable = domain.isEmpty() || appliesTo(domain);
     IntStream.Builder hashes = IntStream.builder();
     for (LikePattern like : domain.listRequiredLikes()) {
       List<String> literals = like.listLiterals();
@@ -65,8 +68,12 @@ final class DomainProbe {
             : domain.intervals().stream().map(DomainProbe::hashInterval).toArray(Condition[]::new);
   }
 
-  /** Returns whether a filter could exclude {@code domain}. */
-  static boolean appliesTo(Domain domain) {
+  /** Returns whether a filter could exclude the domain. */
+  boolean isApplicable() {
+    return isApplicable;
+  }
+
+  private static boolean appliesTo(Domain domain) {
     Interval interval = domain.intervals().isEmpty() ? Interval.ALL : domain.intervals().getFirst();
     return domain.patterns().size() > (domain.findRequiredPeriod() == null ? 0 : 1)
         || interval.isPoint()

@@ -61,12 +61,16 @@ public final class RequestScreen {
         if (summary == null) {
           return false;
         }
+        DomainProbe probe = getProbe(domain);
+        if (!probe.isApplicable()) {
+          return false;
+        }
         long key = DataSummary.createKey(tableIndex, column);
         BloomFilter filter = summary.findFilter(key);
-        if (filter == null && DomainProbe.appliesTo(domain)) {
+        if (filter == null) {
           summary.recordMissingFilter(key);
         }
-        return filter != null && getProbe(domain).isExcludedBy(filter, summary.hasSpellings());
+        return filter != null && probe.isExcludedBy(filter, summary.hasSpellings());
       }
     };
   }

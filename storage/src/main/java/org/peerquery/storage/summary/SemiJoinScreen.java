@@ -22,7 +22,7 @@ public record SemiJoinScreen(
 
   private boolean excludesDomain(int tableIndex, int column, ByteString encoding, Domain domain) {
     BloomFilter columnFilter = summary.findFilter(DataSummary.createKey(tableIndex, column));
-    if (columnFilter == null || !DomainProbe.appliesTo(domain)) {
+    if (columnFilter == null || !request.getProbe(domain).isApplicable()) {
       return false;
     }
     SemiJoin semiJoin = new SemiJoin(encoding);
