@@ -1,8 +1,8 @@
 package org.peerquery.logic;
 
-import java.util.Objects;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
@@ -17,7 +17,11 @@ import org.peerquery.model.UnreachedReason;
  * @param cutoff null unless the coordinator has cut the page short, possibly to no rows
  */
 public record SubqueryResult(
-    List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId, @Nullable Cutoff cutoff) {
+    List<Row> rows,
+    boolean hasMore,
+    @Nullable UnreachedReason failure,
+    long stateId,
+    @Nullable Cutoff cutoff) {
   /** No row of a later page has an earlier value than {@code nextValue} in the leading sort key. */
   public record Cutoff(@Nullable Object nextValue) {}
 

@@ -6,8 +6,8 @@ import java.util.Arrays;
 
 /**
  * A set of byte strings that only grows, and numbers them in the order of insertion. They share
- * pages, so an element takes about 15 bytes besides its own and is no object for the collector.
- * It holds fewer than 2^24. Only {@link #getElement} needs no lock.
+ * pages, so an element takes about 15 bytes besides its own and is no object for the collector. It
+ * holds fewer than 2^24. Only {@link #getElement} needs no lock.
  */
 final class ByteStringSet {
   private static final int OFFSET_BITS = 14;
@@ -26,7 +26,9 @@ final class ByteStringSet {
   /** By element, its page's index above {@link #OFFSET_BITS}, and its offset below. */
   private volatile int[] positions = new int[4];
 
-  /** A used slot holds an element's index plus 1 in {@link #INDEX_MASK}, and bits of its hash above. */
+  /**
+   * A used slot holds an element's index plus 1 in {@link #INDEX_MASK}, and bits of its hash above.
+   */
   private int[] slots = new int[8];
 
   private int elementCount;

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
-import org.peerquery.wire.Messages;
 
 /** A {@link Locator} with encoded values. It is equal for fetches of the same anchor rows. */
 public final class FetchKey {

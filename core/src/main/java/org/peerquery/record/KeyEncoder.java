@@ -63,14 +63,16 @@ public final class KeyEncoder {
     return keys;
   }
 
-  private static Locator.Structure createStructure(JoinPath anchor, JoinPath path, List<Term> terms) {
+  private static Locator.Structure createStructure(
+      JoinPath anchor, JoinPath path, List<Term> terms) {
     return new Locator.Structure(anchor, List.of(new Locator.Branch(path, terms)));
   }
 
   /** Starts with {@code domain} itself. */
   private List<ByteString> encodeWiderDomains(Domain domain) {
     List<Domain> domains = new ArrayList<>(List.of(domain));
-    List<WordPattern.Word> words = domain.listImpliedWords().stream().limit(MAX_WORD_COUNT).toList();
+    List<WordPattern.Word> words =
+        domain.listImpliedWords().stream().limit(MAX_WORD_COUNT).toList();
     words.forEach(word -> domains.add(Domain.ofWord(word)));
     for (WordPattern.Word word : words) {
       for (int omittedLength = 0; omittedLength <= MAX_OMITTED_LENGTH; omittedLength++) {

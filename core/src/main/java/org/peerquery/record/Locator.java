@@ -1,8 +1,8 @@
 package org.peerquery.record;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;

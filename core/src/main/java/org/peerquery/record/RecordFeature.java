@@ -1,7 +1,7 @@
 package org.peerquery.record;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Output;
 
 /** A factor, and the result columns that read it. */

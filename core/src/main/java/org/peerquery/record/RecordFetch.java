@@ -1,6 +1,5 @@
 package org.peerquery.record;
 
-import org.peerquery.model.Row;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,7 +1,5 @@
 package org.peerquery.record;
 
-import java.util.ArrayList;
-import org.peerquery.model.SortKey;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -98,7 +96,8 @@ public final class RecordPlan {
             features, columnCount, strictColumns, filters, records, workListener, consumer);
     for (Row anchorRow : anchorRows) {
       if (range == null
-          || range.acceptValue(translator.findFirstValue(anchorRow, sortFeatures, range.getKey()))) {
+          || range.acceptValue(
+              translator.findFirstValue(anchorRow, sortFeatures, range.getKey()))) {
         translator.translateRecord(anchorRow, fetch.getGoals());
       }
     }

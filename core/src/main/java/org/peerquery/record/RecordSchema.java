@@ -87,7 +87,9 @@ public final class RecordSchema {
     if (query == null) {
       List<JoinPath> shapePaths = listPaths(shape);
       shared.or(shape);
-      shapePaths.stream().filter(JoinPath::repeatsTable).forEach(path -> shared.clear(path.getId()));
+      shapePaths.stream()
+          .filter(JoinPath::repeatsTable)
+          .forEach(path -> shared.clear(path.getId()));
       query = new RecordQuery(this, locator, shape, shapePaths);
       queries.put(key, query);
     }

@@ -1,22 +1,22 @@
 package org.peerquery.record;
 
-import java.util.Objects;
-import org.peerquery.logic.RowOrder;
-import org.peerquery.model.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subsumption;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
+import org.peerquery.model.SortKey;
 
 /**
  * Computes the rows of one record after another. It evaluates each feature once for a record,
@@ -68,14 +68,19 @@ final class RecordTranslator {
     flushRows();
   }
 
-  /** Returns the first value in the order of {@code key} that {@code sortFeatures} give its column. */
+  /**
+   * Returns the first value in the order of {@code key} that {@code sortFeatures} give its column.
+   */
   @Nullable Object findFirstValue(Row anchorRow, BitSet sortFeatures, SortKey key) {
     Object first = null;
-    for (int index = sortFeatures.nextSetBit(0); index >= 0; index = sortFeatures.nextSetBit(index + 1)) {
+    for (int index = sortFeatures.nextSetBit(0);
+        index >= 0;
+        index = sortFeatures.nextSetBit(index + 1)) {
       RecordFeature feature = features.get(index);
       RecordFeature.Cell cell = Objects.requireNonNull(feature.findCell(key.column()));
       workListener.run();
-      for (@Nullable Object[] slots : feature.factor().listTuples(anchorRow, records, workListener)) {
+      for (@Nullable Object[] slots :
+          feature.factor().listTuples(anchorRow, records, workListener)) {
         Object value = convertSlots(cell, slots);
         if (RowOrder.compareCells(value, first, key.descending()) < 0
             && acceptsCell(key.column(), value)) {

@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.KeyEncoder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.record.FetchKey;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordSet;
 import org.peerquery.record.RecordStore;

@@ -1,7 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.KeyEncoder;
-import org.peerquery.storage.operator.PageBound;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,11 +23,13 @@ import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
@@ -127,7 +127,7 @@ final class RecordReads {
               fetches,
               Arrays.stream(recordSets).map(Objects::requireNonNull).toList(),
               dispatch.selectRows(member),
- pageBound,
+              pageBound,
               dispatch.header().deadline());
       return result == null ? null : result.withStateId(stateId);
     }

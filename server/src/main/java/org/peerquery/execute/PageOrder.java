@@ -1,18 +1,18 @@
 package org.peerquery.execute;
 
-import java.util.function.IntFunction;
-import org.peerquery.logic.SubqueryResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.RowOrder;
+import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.Row;
@@ -97,7 +97,9 @@ record PageOrder(
     return false;
   }
 
-  /** Returns whether a row from {@code cutoff} on could yield an answer row up to {@code answerRow}. */
+  /**
+   * Returns whether a row from {@code cutoff} on could yield an answer row up to {@code answerRow}.
+   */
   boolean canPrecede(SubqueryResult.Cutoff cutoff, Row answerRow) {
     @Nullable Object[] bound = answerRow.toList().toArray();
     for (int column : leadingColumns) {

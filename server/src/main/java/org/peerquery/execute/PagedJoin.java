@@ -1,9 +1,9 @@
 package org.peerquery.execute;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,9 @@ final class PagedJoin {
     List<Cursor> behind =
         cursors.stream()
             .filter(isBehind)
-            .sorted(Comparator.comparing(Cursor::lastRow, Comparator.nullsLast(new RowOrder(order.componentKeys()))))
+            .sorted(
+                Comparator.comparing(
+                    Cursor::lastRow, Comparator.nullsLast(new RowOrder(order.componentKeys()))))
             .toList();
     cursors.removeIf(isBehind);
     int maxRowCount = execution.getLimits().maxRowCount();
@@ -111,11 +113,13 @@ final class PagedJoin {
   private CompletableFuture<Void> fetchPage(
       List<PeerSubquery> subqueries, @Nullable Row after, int pageSize, SourcedRows page) {
     // A join with further components can discard any number of rows.
-    int totalRowCount = subqueries.size() > 1 && order.join().components().size() == 1 ? neededRowCount : 0;
+    int totalRowCount =
+        subqueries.size() > 1 && order.join().components().size() == 1 ? neededRowCount : 0;
     Selection selection =
         state
             .getFilters(order.component())
-            .createSelection(new Selection.Page(order.componentKeys(), after, totalRowCount), pageSize);
+            .createSelection(
+                new Selection.Page(order.componentKeys(), after, totalRowCount), pageSize);
     return execution
         .dispatchSubqueries(subqueries, selection)
         .thenAccept(
@@ -127,7 +131,7 @@ final class PagedJoin {
                 fetchedRowCount += result.rows().size();
                 if (result.hasMore() && result.failure() == null) {
                   Row lastRow = result.rows().isEmpty() ? after : result.rows().getLast();
- cursors.add(new Cursor(subquery, lastRow, result.cutoff()));
+                  cursors.add(new Cursor(subquery, lastRow, result.cutoff()));
                 }
               }
             });
@@ -140,5 +144,6 @@ final class PagedJoin {
   }
 
   /** {@code lastRow} is null only if a {@code cutoff} has left the first page empty. */
-  private record Cursor(PeerSubquery subquery, @Nullable Row lastRow, SubqueryResult.@Nullable Cutoff cutoff) {}
+  private record Cursor(
+      PeerSubquery subquery, @Nullable Row lastRow, SubqueryResult.@Nullable Cutoff cutoff) {}
 }

@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.findSummary;
@@ -29,6 +28,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.record.ChangeImpact;
 import org.peerquery.record.FetchKey;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
@@ -153,7 +153,7 @@ class LiveCommitTest {
                       fetches,
                       fetches.stream().map(this::getRecords).toList(),
                       selection,
- null,
+                      null,
                       Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS)))
               .rows();
       List<Row> expected =

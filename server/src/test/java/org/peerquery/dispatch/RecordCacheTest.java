@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -20,6 +19,7 @@ import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Row;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.storage.SqliteFixture;
@@ -120,7 +120,8 @@ class RecordCacheTest {
   }
 
   private RecordKey createKey(String peer, String prefix) {
-    return new RecordKey(cache.findState(peer, 1, 0), createFetch(prefix).createKey(new KeyEncoder()));
+    return new RecordKey(
+        cache.findState(peer, 1, 0), createFetch(prefix).createKey(new KeyEncoder()));
   }
 
   private void putNames(String peer, String prefix, List<String> names) {
@@ -140,7 +141,7 @@ class RecordCacheTest {
         createFetch(prefix),
         entry.records(),
         List.of(),
- null,
+        null,
         () -> {},
         row -> names.add((String) row.get(0)));
     return names;

@@ -1,7 +1,5 @@
 package org.peerquery.conformance;
 
-import org.peerquery.storage.operator.PageBound;
-import org.peerquery.record.KeyEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,12 +28,14 @@ import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
 import org.peerquery.record.RecordStore;
+import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
@@ -121,7 +121,8 @@ final class LocalDispatcher implements Dispatcher {
           recordStores.computeIfAbsent(
               subquery.peer(), _ -> new RecordStore(SEGMENT_BYTES, new AtomicLong()));
       FetchOutcome cached = store.findOutcome(fetch.createKey(new KeyEncoder()));
-      RecordSet records = cached == null ? store.findWiderRecords(fetch, new KeyEncoder()) : cached.records();
+      RecordSet records =
+          cached == null ? store.findWiderRecords(fetch, new KeyEncoder()) : cached.records();
       if (records == null || !fetch.isServedBy(records)) {
         RecordRequest request = fetch.createRequest();
         SubqueryResult fetched =
@@ -136,7 +137,8 @@ final class LocalDispatcher implements Dispatcher {
           return null;
         }
         store.putOutcome(
-            fetch.createKey(new KeyEncoder()), new FetchOutcome(request.readRecords(fetched.rows()), 0));
+            fetch.createKey(new KeyEncoder()),
+            new FetchOutcome(request.readRecords(fetched.rows()), 0));
         records = store.findOutcome(fetch.createKey(new KeyEncoder())).records();
       }
       recordSets.add(records);

@@ -36,6 +36,9 @@ final class RandomPageTest {
   @ValueSource(
       strings = {
         "SELECT width, title FROM letter",
+        "SELECT width, title FROM letter WHERE code = 'de'",
+        "SELECT title, note FROM letter WHERE code IN ('de', 'fr')",
+        "SELECT note, title FROM letter WHERE code = 'fr'",
         "SELECT NULLIF(l.note || p.note, ''), l.title FROM letter l JOIN person p ON p.code = l.code",
         "SELECT c.label, l.title, p.name FROM language c LEFT JOIN letter l ON l.code = c.code LEFT JOIN person p ON p.code = c.code",
         "SELECT c.label, r.name, p.name FROM language c LEFT JOIN region r ON r.code = c.code LEFT JOIN person p ON p.code = c.code"
@@ -81,6 +84,36 @@ final class RandomPageTest {
                     List.of(),
                     null,
                     null)));
+    assertThat(new CaseRunner(directory, () -> new Planner()::planQuery).runCase(caseFile))
+        .isNull();
+  }
+
+  /** The rows of a, b and c fill the page's bound, but are one row of the answer. */
+  @Test
+  void pageThatWasCutShortIsContinued() {
+    SortedMap<String, CaseFile.Peer> peers = new TreeMap<>();
+    SortedMap<String, String> mappings = new TreeMap<>();
+    for (String peer : List.of("a", "b", "c", "d")) {
+      String rows =
+          """
+          WITH RECURSIVE number(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM number WHERE n < 8)
+          INSERT INTO letter (title, code) SELECT 'first', '%1$s' || n FROM number WHERE '%1$s' < 'd';
+          INSERT INTO letter (title, code) VALUES ('second %1$s', 'x'), (NULL, 'x');
+          """;
+      peers.put(peer, new CaseFile.Peer(SCHEMA + rows.formatted(peer), "tables: all"));
+      mappings.put(
+          peer,
+          "INSERT INTO a.letter SELECT title, note, code, width FROM %s.letter".formatted(peer));
+    }
+    mappings.remove("a");
+    String sql = "SELECT title FROM letter WHERE code >= 'a' ORDER BY 1 LIMIT 5";
+    CaseFile caseFile =
+        new CaseFile(
+            "pages",
+            null,
+            peers,
+            mappings,
+            List.of(new CaseFile.CaseQuery("a", sql, List.of(), List.of(), null, null)));
     assertThat(new CaseRunner(directory, () -> new Planner()::planQuery).runCase(caseFile))
         .isNull();
   }

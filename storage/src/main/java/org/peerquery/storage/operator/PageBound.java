@@ -1,6 +1,5 @@
 package org.peerquery.storage.operator;
 
-import org.peerquery.record.SortRange;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -9,6 +8,7 @@ import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
+import org.peerquery.record.SortRange;
 
 /**
  * Estimates, from the first pages of the members so far, the last value of the leading sort column
@@ -57,5 +57,4 @@ public final class PageBound {
       }
     }
   }
-
 }

@@ -1,6 +1,5 @@
 package org.peerquery.storage.operator;
 
-import org.peerquery.record.SortRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.SortRange;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /** Computes a member's result from its fetched records, as that member would from its database. */
@@ -52,7 +52,7 @@ public final class RecordEvaluation {
                       fetches.get(index),
                       recordSets.get(index),
                       selection.filters(),
- range,
+                      range,
                       () -> budget.chargeRows(1),
                       collector::addRow);
                 }
