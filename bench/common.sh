@@ -17,7 +17,7 @@ start_cluster() {
     network_directory=$work_directory/network-v1-irregular-$peer_count-$seed-$record_count-$query_count
     generator=(python3 -B "$root/bench/irregular/generate.py" --records "$record_count" --queries "$query_count")
   else
-    network_directory=$work_directory/network-v3-$profile-$peer_count-$seed-$size-${function_share:-default}
+    network_directory=$work_directory/network-v4-$profile-$peer_count-$seed-$size-${function_share:-default}
     generator=("$peerquery" generate --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"})
   fi
   if [ ! -d "$network_directory" ]; then

@@ -37,6 +37,8 @@ first publish is a diff from nothing. That also ends the database's transaction 
 | XXH3, 126 bits | SHA-256 | For a row of 130 bytes under C1, which ordinary peers run: 0.18 µs against 2.4 µs, or 28 s for each pass over 11.7 million rows. Murmur3 took 0.10 µs, but has known collisions under every seed. Neither resists someone who can write crafted rows to the member's database. |
 | The base's hashes go into a mapped hash table | Sort and merge | No unchanged row is spooled, and the heap stays at 128 MB. It is [bounded](#wall-time-and-a-larger-source) at 40 million rows. |
 
+[Overlays](snapshot-overlays.md) later replaced the copy for small changes.
+
 ## Indexes
 
 Every column gets a B-tree. Indexing only what mappings read would miss the member's own queries, and make a mirror's file depend
