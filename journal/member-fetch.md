@@ -48,11 +48,11 @@ On the live databases, the replay fell from 1,321 to 550 µs. That includes the 
 ## What failed, and what is left
 
 - **Wrong guess: that training removes the start-up penalty.** A member compiles 5,000 methods before it is ready, and another 1,000 afterwards, a quarter of them generated by protobuf. Training alone
-  changed nothing measurable. With the call at the start, the compiler took 13.8 s of the first 60 s instead of 17.8 s.
-- **A higher compile threshold** (`CompileThresholdScaling=3`) saved a quarter of the later compilation, and the requests took about 25% longer. Without eager compilation a start takes 2.2 s of CPU time instead of 4.0 s,
+  changed nothing measurable. With the call at the start, the compiler took 13.7 s of the first 60 s instead of 18.0 s.
+- **A higher compile threshold** (`CompileThresholdScaling=3`) saved a quarter of the compilation after a minute, and the requests took about 25% longer. Without eager compilation a start takes 2.2 s of CPU time instead of 4.0 s,
   and a request still cost 80% more after a minute. Both runs had a stand-in coordinator among their members, so they are rough. The options stay.
 - **The profile is flat now.** On the event loop, SQLite is 19%, parsing the call 10%, and encoding and sending the reply 10%. As [before](transport.md), the cost seems to follow the number of distinct methods.
 - **1 µs a row needs stored records.** A lookup alone takes SQLite about 5 µs on cold caches. Records in the file would need a guess of their shape, which [failed twice](records.md).
   One SQL statement for a whole fetch would save the calls from Java, by estimate half of the cost of a row. Neither was built.
-- **Ranges on dates such as `31.12.1790`** still scan, in about 10 ms. They were 0.5% of the fetches and 7% of the time before these changes.
+- **Ranges on dates such as `31.12.1790`** still scan, in about 10 ms. They were 0.6% of the fetches and 7% of the time before these changes.
 - **The asking member** spends 1.1 to 1.3 ms on its HTTP thread for a query at 48 peers. That was not examined.
