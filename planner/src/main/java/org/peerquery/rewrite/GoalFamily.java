@@ -29,10 +29,10 @@ final class GoalFamily {
 
   // How many times the cost of the direct searches a wide one may take.
   private static final int MAX_REWRITING_FACTOR = 32;
-  private static final int MAX_CPU_FACTOR = 8;
+  private static final int MAX_CPU_FACTOR = 12;
 
   /** Leaves time for a search with cold memos after direct ones with warm memos. */
-  private static final long MIN_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_CPU_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** How many times the cells of the widest direct search a wide goal may have. */
   private static final double MAX_WIDENING = 1.5;
@@ -78,6 +78,10 @@ final class GoalFamily {
 
   Key getKey() {
     return key;
+  }
+
+  synchronized long getMissedRewritingCount() {
+    return missedRewritingCount;
   }
 
   /** Returns the wide goal if it has {@code cells} and a plan of any version in {@code plans}. */

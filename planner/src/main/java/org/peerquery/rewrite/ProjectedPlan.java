@@ -3,6 +3,7 @@ package org.peerquery.rewrite;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.OutputSources;
@@ -23,11 +24,13 @@ final class ProjectedPlan {
 
   private final KeptSearch search;
   private final List<Integer> coreColumns;
+  private final Set<String> coreLimitedPeers;
 
   /** All members are screened with one list. */
   private volatile Filters lastFilters = new Filters(List.of(), List.of());
 
-  private ProjectedPlan(KeptSearch search, List<Integer> coreColumns) {
+  private ProjectedPlan(KeptSearch search, GoalPlan core, List<Integer> coreColumns) {
+    coreLimitedPeers = core.lateLimitedPeers();
     this.search = search;
     this.coreColumns = coreColumns;
   }
@@ -38,7 +41,7 @@ final class ProjectedPlan {
    */
   static GoalPlanner.Result createPlan(
       KeptSearch search, GoalPlanner.Result core, List<Integer> coreColumns) {
-    ProjectedPlan plan = new ProjectedPlan(search, coreColumns);
+    ProjectedPlan plan = new ProjectedPlan(search, core.plan(), coreColumns);
     List<PeerSubquery> subqueries = new ArrayList<>(core.plan().subqueries().size());
     for (PeerSubquery subquery : core.plan().subqueries()) {
       Member member = plan.new Member(subquery);
@@ -130,7 +133,9 @@ final class ProjectedPlan {
     @Override
     public boolean excludesFilters(
         long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
-      return core.excludesFilters(fingerprint, listCoreFilters(filters), test)
+      // Goals that a limit has cut short prove nothing, and the answer would not report that limit.
+      return (core.excludesFilters(fingerprint, listCoreFilters(filters), test)
+              && (coreLimitedPeers.isEmpty() || !coreLimitedPeers.contains(core.peer())))
           || getBody().excludesFilters(fingerprint, filters, test);
     }
   }

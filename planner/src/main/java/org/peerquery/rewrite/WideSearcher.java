@@ -1,7 +1,8 @@
 package org.peerquery.rewrite;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -16,7 +17,7 @@ final class WideSearcher {
 
   private final PlanCache plans;
   private final PlanSharing.PlanSource source;
-  private final Queue<GoalFamily> dueFamilies = new ConcurrentLinkedQueue<>();
+  private final Set<GoalFamily> dueFamilies = ConcurrentHashMap.newKeySet();
   private volatile @Nullable CompiledGraph newestGraph;
 
   WideSearcher(PlanCache plans, PlanSharing.PlanSource source) {
@@ -42,12 +43,24 @@ final class WideSearcher {
   /** Returns when no search is due. Each has {@code timeoutMillis}. */
   void runSearches(long timeoutMillis) {
     while (!Thread.currentThread().isInterrupted()) {
-      GoalFamily family = dueFamilies.poll();
+      GoalFamily family = pollFamily();
       if (family == null) {
         return;
       }
       searchWideGoal(family, Deadline.afterMillis(timeoutMillis));
     }
+  }
+
+  /** The family whose queries have cost the most, also while it waited, gains the most. */
+  private synchronized @Nullable GoalFamily pollFamily() {
+    GoalFamily costliest =
+        dueFamilies.stream()
+            .max(Comparator.comparingLong(GoalFamily::getMissedRewritingCount))
+            .orElse(null);
+    if (costliest != null) {
+      dueFamilies.remove(costliest);
+    }
+    return costliest;
   }
 
   private void searchWideGoal(GoalFamily family, Deadline deadline) {

@@ -41,7 +41,7 @@ final class LazySubqueryTest {
 
   @TempDir Path directory;
 
-  private final Planner planner = new Planner();
+  private Planner planner = new Planner();
   private GoalPlan lastPlan;
 
   @Test
@@ -94,6 +94,35 @@ final class LazySubqueryTest {
     }
   }
 
+  @Test
+  void projectedPlanReportsALimitThatItsScreenMeets() {
+    planner = Planner.createAlwaysSharing();
+    int tagCount = 4;
+    try (LocalNetwork network = createNetwork()) {
+      MappingGraph graph = network.getGraph();
+      planQuery(
+          graph,
+          "portal",
+          parseQuery(network, tagCount, ", l.title"),
+          Deadline.afterMillis(120_000));
+      assertThat(lastPlan.statistics().rewritingCount()).isZero();
+
+      // The goals past the limit are the only ones that read the last word for the last tag.
+      List<Selection.Filter> filters =
+          IntStream.range(0, tagCount)
+              .mapToObj(column -> new Selection.Filter(column, Domain.ofPoints(List.of("word"))))
+              .toList();
+      var _ =
+          getArchiveSubquery()
+              .excludesFilters(
+                  graph.getLayout("archive").computeFingerprint(),
+                  filters,
+                  (_, column, _) -> column != 1 + WORD_COUNT);
+
+      assertThat(lastPlan.lateLimitedPeers()).containsExactly("archive");
+    }
+  }
+
   private PeerSubquery getArchiveSubquery() {
     return lastPlan.subqueries().getFirst();
   }
@@ -103,14 +132,21 @@ final class LazySubqueryTest {
         "portal", parseQuery(network, tagCount), Map.of(), ExecutionLimits.DEFAULT);
   }
 
-  /** Through the hub, each further tag multiplies the goals by {@link #WORD_COUNT}. */
   private static Query parseQuery(LocalNetwork network, int tagCount) {
+    return parseQuery(network, tagCount, "");
+  }
+
+  /** Through the hub, each further tag multiplies the goals by {@link #WORD_COUNT}. */
+  private static Query parseQuery(LocalNetwork network, int tagCount, String otherColumns) {
     return network.parseQuery(
         "portal",
         "SELECT %s FROM letter l %s"
             .formatted(
-                joinTexts(tagCount, "t#.word", ", "),
-                joinTexts(tagCount, "JOIN tag t# ON t#.letter_id = l.id AND t#.kind = #", " ")),
+                joinTexts(tagCount, "t#.word", ", ") + otherColumns,
+                joinTexts(tagCount, "JOIN tag t# ON t#.letter_id = l.id AND t#.kind = #", " ")
+                    + (otherColumns.isEmpty()
+                        ? ""
+                        : " WHERE " + joinTexts(tagCount, "t#.word IS NOT NULL", " AND "))),
         List.of());
   }
 

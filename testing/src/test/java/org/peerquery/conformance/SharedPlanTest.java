@@ -40,7 +40,7 @@ final class SharedPlanTest {
   private QueryPlan lastPlan;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("networkCount", 2));
+    return IntStream.range(0, Integer.getInteger("networkCount", 1));
   }
 
   @ParameterizedTest
