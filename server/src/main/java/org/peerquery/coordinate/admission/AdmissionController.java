@@ -34,10 +34,10 @@ public final class AdmissionController {
   private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final QueryLimit queryLimit = new QueryLimit(System::nanoTime);
-  private final FairQueue queries = new FairQueue(queryLimit::getLimit, 0.75);
+  private final FairSemaphore queries = new FairSemaphore(queryLimit::getLimit, 0.75);
   private final Executor eventLoop;
-  private final FairQueue searches;
-  private final FairQueue largeQueries;
+  private final FairSemaphore searches;
+  private final FairSemaphore largeQueries;
   private final int maxSearchLimit;
   private final Executor backgroundExecutor;
   private final Semaphore backgroundPermits;
@@ -57,8 +57,8 @@ public final class AdmissionController {
     maxSearchLimit = limit;
     backgroundPermits = new Semaphore(Math.max(1, coreCount / 4));
     searchLimit = limit;
-    searches = new FairQueue(this::getSearchLimit, 1);
-    largeQueries = new FairQueue(() -> limit, 0.5);
+    searches = new FairSemaphore(this::getSearchLimit, 1);
+    largeQueries = new FairSemaphore(() -> limit, 0.5);
   }
 
   /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
@@ -258,7 +258,7 @@ public final class AdmissionController {
       suspendLargePermit();
     }
 
-    private void awaitPermit(FairQueue queue, String refusalMessage) {
+    private void awaitPermit(FairSemaphore queue, String refusalMessage) {
       try {
         queue.acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline)).join();
       } catch (CompletionException e) {

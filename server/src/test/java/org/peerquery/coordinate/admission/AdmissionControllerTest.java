@@ -153,10 +153,10 @@ final class AdmissionControllerTest {
 
   @Test
   void clientsOfOneAskerTakeTurnsInAFullQueue() {
-    FairQueue queue = new FairQueue(() -> 1, 1);
+    FairSemaphore queue = new FairSemaphore(() -> 1, 1);
     var greedy =
         Stream.generate(() -> queue.acquirePermit("bonn", 1, 600_000))
-            .limit(1 + FairQueue.BURST_QUEUE_LENGTH)
+            .limit(1 + FairSemaphore.BURST_QUEUE_LENGTH)
             .toList();
     var modest = queue.acquirePermit("bonn", 2, 600_000);
     assertThat(greedy.getLast()).isCompletedExceptionally();

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.FairQueue;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
@@ -55,11 +56,11 @@ public final class BatchQueue {
   private static final long INLINE_BACKOFF_MILLIS = 250;
 
   private final EvaluatorCounters counters;
-  private final FairQueue slicedQueue;
+  private final WorkerQueue slicedQueue;
   private final @Nullable VersionedCache cache;
 
   /** Its monitor guards it and {@code queuedTaskCount}. */
-  private final AskerQueue<Batch> queue = new AskerQueue<>();
+  private final FairQueue<Batch> queue = new FairQueue<>();
 
   private int queuedTaskCount;
   private final Thread thread;
@@ -86,7 +87,7 @@ public final class BatchQueue {
   BatchQueue(
       Worker worker,
       EvaluatorCounters counters,
-      FairQueue slicedQueue,
+      WorkerQueue slicedQueue,
       @Nullable VersionedCache cache) {
     this.worker = worker;
     this.counters = counters;

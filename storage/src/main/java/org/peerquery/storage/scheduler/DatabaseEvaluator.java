@@ -94,16 +94,16 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     WordDictionaries dictionaries = new WordDictionaries();
     Supplier<Worker> workerFactory =
         () -> new Worker(catalog, counters, memoryLimit, sessions.get(), dictionaries);
-    FairQueue heavyQueue =
-        new FairQueue(
+    WorkerQueue heavyQueue =
+        new WorkerQueue(
             workerFactory,
             counters,
             Math.max(1, limit.connections() - 2),
             WorkBudget.UNLIMITED,
             null);
-    FairQueue slicedQueue =
+    WorkerQueue slicedQueue =
         limit.connections() > 2
-            ? new FairQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
+            ? new WorkerQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
             : heavyQueue;
     if (isImmutable) {
       slicedQueue.sharePermits(IMMUTABLE_SLICED_PERMITS);

@@ -25,15 +25,15 @@ final class SharedSnapshots {
 
   private record Member(Task task, Consumer<List<Completion>> listener) {}
 
-  private final FairQueue queue;
+  private final WorkerQueue queue;
 
   /** A held snapshot waits for the network, so it must not occupy {@code queue}. */
-  private final FairQueue holdingQueue;
+  private final WorkerQueue holdingQueue;
 
   private final Map<Long, List<Member>> incompleteGroups = new HashMap<>();
   private final Map<Long, HeldSnapshot> heldSnapshots = new HashMap<>();
 
-  SharedSnapshots(FairQueue queue, FairQueue holdingQueue) {
+  SharedSnapshots(WorkerQueue queue, WorkerQueue holdingQueue) {
     this.queue = queue;
     this.holdingQueue = holdingQueue;
   }

@@ -231,7 +231,7 @@ class DatabaseEvaluatorTest {
 
   @Test
   void refusedThreadFailsOnlyTheTaskThatNeededIt() {
-    FairQueue queue = createSingleWorkerQueue();
+    WorkerQueue queue = createSingleWorkerQueue();
     List<Completion> completions = new CopyOnWriteArrayList<>();
     // No operating system provides a stack of the first size.
     for (long stackBytes : new long[] {1L << 60, 0}) {
@@ -541,8 +541,8 @@ class DatabaseEvaluatorTest {
         .isEqualTo(UnreachedReason.TIMEOUT);
   }
 
-  private FairQueue createSingleWorkerQueue() {
-    return new FairQueue(
+  private WorkerQueue createSingleWorkerQueue() {
+    return new WorkerQueue(
         () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
         evaluator.getCounters(),
         1,
@@ -553,7 +553,7 @@ class DatabaseEvaluatorTest {
   @ParameterizedTest
   @CsvSource({"greedy, modest", "peer/1, peer/2", "greedy/%d, modest/1"})
   void askersAndTheirClientsTakeTurnsAndTheGreedyOneIsRefused(String greedy, String modest) {
-    FairQueue queue = createSingleWorkerQueue();
+    WorkerQueue queue = createSingleWorkerQueue();
     Task blocker =
         withDeadline(
             createTask(selectAll(), NEVER_ENDING),
@@ -579,13 +579,13 @@ class DatabaseEvaluatorTest {
 
   @Test
   void saturatedQueueRefusesAtOnceUntilItsBacklogEnds() throws Exception {
-    FairQueue queue = createSingleWorkerQueue();
+    WorkerQueue queue = createSingleWorkerQueue();
     Task blocker = createTask(selectAll(), NEVER_ENDING);
     queue.submitTask(blocker, _ -> {});
     CompletableFuture<SubqueryResult> expiring =
-        queueLookup(queue, "greedy", FairQueue.MIN_STALL_MILLIS);
+        queueLookup(queue, "greedy", WorkerQueue.MIN_STALL_MILLIS);
     CompletableFuture<SubqueryResult> waiting = queueLookup(queue, "greedy", 10_000);
-    Thread.sleep(FairQueue.MIN_STALL_MILLIS + FairQueue.MIN_BACKLOG_MILLIS);
+    Thread.sleep(WorkerQueue.MIN_STALL_MILLIS + WorkerQueue.MIN_BACKLOG_MILLIS);
 
     assertThat(queueLookup(queue, "greedy", 10_000))
         .isCompletedWithValueMatching(result -> result.failure() == UnreachedReason.OVERLOADED);
@@ -600,7 +600,7 @@ class DatabaseEvaluatorTest {
   }
 
   private CompletableFuture<SubqueryResult> queueLookup(
-      FairQueue queue, String asker, long timeoutMillis) {
+      WorkerQueue queue, String asker, long timeoutMillis) {
     CompletableFuture<SubqueryResult> result = new CompletableFuture<>();
     queue.submitTask(
         withDeadline(createTask(selectAll(), NAMES), asker, Deadline.afterMillis(timeoutMillis)),

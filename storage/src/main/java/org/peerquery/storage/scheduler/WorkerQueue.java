@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
 import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.FairQueue;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
@@ -26,7 +27,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
  * <p>Once a task has waited here until its deadline, the queue is <i>saturated</i>: while it has a
  * backlog, it refuses new tasks at once, so that their queries need not wait for a failure.
  */
-final class FairQueue {
+final class WorkerQueue {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
@@ -64,8 +65,8 @@ final class FairQueue {
   private final EvaluatorCounters counters;
   private final int maxThreadCount;
   private final long sliceNanos;
-  private final @Nullable FairQueue nextQueue;
-  private final AskerQueue<Group> queue = new AskerQueue<>();
+  private final @Nullable WorkerQueue nextQueue;
+  private final FairQueue<Group> queue = new FairQueue<>();
 
   private final Set<Thread> threads = new HashSet<>();
   private @Nullable Semaphore sharedPermits;
@@ -74,12 +75,12 @@ final class FairQueue {
   private int idleThreadCount;
   private boolean closed;
 
-  FairQueue(
+  WorkerQueue(
       Supplier<Worker> workerFactory,
       EvaluatorCounters counters,
       int maxThreadCount,
       long sliceNanos,
-      @Nullable FairQueue nextQueue) {
+      @Nullable WorkerQueue nextQueue) {
     this.workerFactory = workerFactory;
     this.counters = counters;
     this.maxThreadCount = maxThreadCount;
@@ -151,7 +152,7 @@ final class FairQueue {
     queuedCount++;
     Group refused = null;
     if (queuedCount > MAX_QUEUED_TASKS) {
-      refused = queue.removeExcess();
+      refused = queue.removeExcess(group.getFirstTask().asker());
       queuedCount--;
     }
     notifyAll();
@@ -170,8 +171,8 @@ final class FairQueue {
   private boolean shedsTask(Task task) {
     return !saturationEnd.isExpired()
         && !task.waitsForSlowPeers()
-        && (queue.countPeers() > 1 || queue.hasClient(task.asker()))
-        && queue.testOldest(group -> group.hasWaited(MIN_BACKLOG_MILLIS));
+        && (queue.getPeers().size() > 1 || queue.hasClient(task.asker()))
+        && !queue.findClients(group -> group.hasWaited(MIN_BACKLOG_MILLIS)).isEmpty();
   }
 
   private void runTasks() {
