@@ -82,13 +82,13 @@ public final class GoalCodec {
   }
 
   /** {@code term} must be a call. */
-  static ByteString encodeConversion(Term term, int variableCount) {
+  public static ByteString encodeConversion(Term term, int variableCount) {
     ExpressionEncoder encoder = new ExpressionEncoder();
     encoder.addTerm(term, IntStream.generate(encoder::addVariable).limit(variableCount).toArray());
     return encoder.buildMessage().toByteString();
   }
 
-  static Term decodeConversion(ByteString encoded, int variableCount) {
+  public static Term decodeConversion(ByteString encoded, int variableCount) {
     return new SubqueryDecoder(parseMessage(SubqueryProto.Expressions.parser(), encoded))
         .decodeLastTerm(variableCount);
   }

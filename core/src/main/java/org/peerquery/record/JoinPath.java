@@ -67,6 +67,10 @@ final class JoinPath {
     return id;
   }
 
+  Step getStep() {
+    return step;
+  }
+
   int getTableIndex() {
     return step.tableIndex();
   }

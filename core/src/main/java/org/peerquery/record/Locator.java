@@ -29,6 +29,10 @@ record Locator(Structure structure, List<Domain> domains) {
       this(anchor, branches, 31 * anchor.hashCode() + branches.hashCode());
     }
 
+    int countTerms() {
+      return branches.stream().mapToInt(branch -> branch.terms().size()).sum();
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Structure structure

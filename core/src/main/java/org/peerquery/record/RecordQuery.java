@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +29,7 @@ import org.peerquery.wire.Messages;
  * The subquery that fetches the records of a locator, whatever its values. It has one goal for each
  * join path of a shape, so a record's rows add up and do not multiply. A result row has the value
  * of each of the locator's terms or NULL, the index of a table, and the shape's cells of one row of
- * that table. Immutable.
+ * that table. Thread-safe.
  */
 final class RecordQuery {
   private final RecordSchema schema;
@@ -38,12 +39,13 @@ final class RecordQuery {
   private final Map<Integer, int[]> columnsByTable = new HashMap<>();
   private final int columnCount;
   private final EncodedSubquery subquery;
+  private volatile @Nullable ByteString description;
 
   RecordQuery(RecordSchema schema, Locator.Structure locator, BitSet shape, List<JoinPath> paths) {
     this.schema = schema;
     this.locator = locator;
     this.shape = shape;
-    tableColumn = locator.branches().stream().mapToInt(branch -> branch.terms().size()).sum();
+    tableColumn = locator.countTerms();
     paths.forEach(path -> columnsByTable.computeIfAbsent(path.getTableIndex(), this::listColumns));
     columnCount =
         tableColumn
@@ -57,6 +59,16 @@ final class RecordQuery {
 
   EncodedSubquery getSubquery() {
     return subquery;
+  }
+
+  /** Returns the form in which another coordinator can read the locator and the shape. */
+  ByteString getDescription() {
+    ByteString known = description;
+    if (known == null) {
+      known = RecordQueryCodec.encodeQuery(locator, shape);
+      description = known;
+    }
+    return known;
   }
 
   /** Throws {@code MALFORMED_MESSAGE} if {@code resultRows} are not those of this query. */

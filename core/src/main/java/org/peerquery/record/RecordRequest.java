@@ -22,6 +22,10 @@ public final class RecordRequest {
     return query.getSubquery();
   }
 
+  RecordQuery getQuery() {
+    return query;
+  }
+
   public List<Selection.Filter> getFilters() {
     return filters;
   }

@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.peerquery.model.Layout;
+import org.peerquery.wire.Messages;
 
 /**
  * Numbers the joins and columns that queries have read around the anchor rows of one layout. A
@@ -30,6 +32,9 @@ public final class RecordSchema {
   private final List<JoinPath> paths = new ArrayList<>();
   private final Map<Integer, BitSet> sharedShapes = new HashMap<>();
   private final LinkedHashMap<RequestKey, RecordQuery> queries =
+      new LinkedHashMap<>(4, 0.75f, true);
+
+  private final LinkedHashMap<ByteString, RecordQueryCodec.Decoded> adoptedQueries =
       new LinkedHashMap<>(4, 0.75f, true);
 
   public RecordSchema(Layout layout, long layoutFingerprint) {
@@ -78,25 +83,46 @@ public final class RecordSchema {
 
   /** Returns the query for the records of {@code locator}, with at least {@code neededShape}. */
   synchronized RecordQuery createQuery(Locator.Structure locator, BitSet neededShape) {
-    BitSet shared =
-        sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
     BitSet shape = (BitSet) neededShape.clone();
-    shape.or(shared);
+    shape.or(getSharedShape(locator));
     RequestKey key = new RequestKey(locator, shape);
     RecordQuery query = queries.get(key);
     if (query == null) {
-      List<JoinPath> shapePaths = listPaths(shape);
-      shared.or(shape);
-      shapePaths.stream()
-          .filter(JoinPath::repeatsTable)
-          .forEach(path -> shared.clear(path.getId()));
-      query = new RecordQuery(this, locator, shape, shapePaths);
+      shareShape(locator, shape);
+      query = new RecordQuery(this, locator, shape, listPaths(shape));
       queries.put(key, query);
     }
     if (queries.size() > MAX_CACHED_REQUEST_COUNT) {
       queries.pollFirstEntry();
     }
     return query;
+  }
+
+  /** Decodes another coordinator's query. Later fetches include its shape, and so serve both. */
+  synchronized RecordQueryCodec.Decoded adoptQuery(ByteString encoded) {
+    RecordQueryCodec.Decoded query = adoptedQueries.get(encoded);
+    if (query == null) {
+      query = RecordQueryCodec.decodeQuery(encoded, this);
+      shareShape(query.structure(), query.shape());
+      // The parsed bytes would retain the whole payload.
+      adoptedQueries.put(Messages.wrapBytes(encoded.toByteArray()), query);
+      if (adoptedQueries.size() > MAX_CACHED_REQUEST_COUNT) {
+        adoptedQueries.pollFirstEntry();
+      }
+    }
+    return query;
+  }
+
+  private BitSet getSharedShape(Locator.Structure locator) {
+    return sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
+  }
+
+  private void shareShape(Locator.Structure locator, BitSet shape) {
+    BitSet shared = getSharedShape(locator);
+    shared.or(shape);
+    listPaths(shape).stream()
+        .filter(JoinPath::repeatsTable)
+        .forEach(path -> shared.clear(path.getId()));
   }
 
   synchronized List<JoinPath> listPaths(BitSet shape) {
@@ -106,7 +132,7 @@ public final class RecordSchema {
         .toList();
   }
 
-  private int getFirstPathId() {
+  int getFirstPathId() {
     return firstColumnIds[firstColumnIds.length - 1];
   }
 }

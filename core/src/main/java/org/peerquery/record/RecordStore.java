@@ -23,6 +23,9 @@ public final class RecordStore {
   /** The newest segment, unless that is full or being evicted. */
   private @Nullable RecordSegment openSegment;
 
+  /** That of the last lookup. */
+  private volatile @Nullable RecordSchema schema;
+
   private boolean isClosed;
 
   /**
@@ -36,6 +39,7 @@ public final class RecordStore {
 
   /** Returns the outcome for {@code key}, and protects it from the next eviction. */
   public synchronized @Nullable FetchOutcome findOutcome(FetchKey key) {
+    schema = key.getStructure().anchor().getSchema();
     for (int index = segments.size() - 1; index >= 0; index--) {
       RecordSegment segment = segments.get(index);
       int entryIndex = segment.findEntry(key);
@@ -123,6 +127,21 @@ public final class RecordStore {
                 IntStream.range(0, segment.getEntryCount())
                     .mapToObj(
                         index -> Map.entry(segment.readKey(index), segment.readOutcome(index))));
+  }
+
+  @Nullable RecordSchema findSchema() {
+    return schema;
+  }
+
+  /** Does not count as a use. */
+  synchronized boolean hasRecords(FetchKey key) {
+    for (RecordSegment segment : segments) {
+      int entryIndex = segment.findEntry(key);
+      if (entryIndex >= 0 && segment.readOutcome(entryIndex).records() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private synchronized boolean hasStructure(Locator.Structure structure) {

@@ -19,8 +19,8 @@ final class TableRows {
 
   private final int tableIndex;
   private final int rowCount;
-  private final @Nullable List<ByteString> packedRows;
   private final @Nullable Map<Integer, Map<Object, List<Row>>> indexes;
+  private volatile @Nullable List<ByteString> packedRows;
   private volatile @Nullable List<Row> rows;
 
   private TableRows(int tableIndex, int rowCount, @Nullable List<ByteString> packedRows) {
@@ -49,7 +49,12 @@ final class TableRows {
   }
 
   List<ByteString> listPackedRows() {
-    return packedRows != null ? packedRows : getRows().stream().map(PackedValues::packRow).toList();
+    List<ByteString> packed = packedRows;
+    if (packed == null) {
+      packed = getRows().stream().map(PackedValues::packRow).toList();
+      packedRows = packed;
+    }
+    return packed;
   }
 
   /** Returns a list not to be modified. */

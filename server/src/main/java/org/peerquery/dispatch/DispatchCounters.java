@@ -23,6 +23,9 @@ final class DispatchCounters {
   /** The fetches that waited for another query's instead. */
   final LongAdder sharedFetches = new LongAdder();
 
+  /** The fetches whose records another coordinator has supplied. */
+  final LongAdder receivedFetches = new LongAdder();
+
   /** The subqueries and fetches, once for each replica that was asked. */
   final LongAdder sent = new LongAdder();
 
@@ -47,6 +50,7 @@ final class DispatchCounters {
     totals.put("dispatch_summary_bytes", summaryBytes.sum());
     totals.put("dispatch_kept_fetches", keptFetches.sum());
     totals.put("dispatch_outdated_fetches", outdatedFetches.sum());
+    totals.put("dispatch_received_fetches", receivedFetches.sum());
     return totals;
   }
 }

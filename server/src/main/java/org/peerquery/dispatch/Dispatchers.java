@@ -12,6 +12,7 @@ public final class Dispatchers {
   static final MessageType EVALUATE = new MessageType(6, "evaluate", true);
   static final MessageType RELAY = new MessageType(7, "relay", true);
   static final MessageType SUMMARY = new MessageType(5, "summary", true);
+  static final MessageType SHARED_RECORDS = new MessageType(8, "shared_records", true);
 
   private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
@@ -54,6 +55,11 @@ public final class Dispatchers {
             transport, router, records, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
     groups.startWatching(summaries);
     addressBook.addChangeListener(records::updateMembers);
+    RecordSharing sharing = new RecordSharing(transport, addressBook, records, counters);
+    records.setFetchListener(sharing::offerEntry);
+    transport.registerRequestHandler(SHARED_RECORDS, sharing);
+    addressBook.addChangeListener(sharing::updateMembers);
+    sharing.updateMembers();
     return new ScreeningDispatcher(
         transport.getEventLoop(), router, summaries, records, counters, addressBook::isOutdated);
   }

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,14 +13,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RecordProto.SharedRecords;
 import org.peerquery.record.FetchKey;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.FetchedRecordsCodec;
 import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
 import org.peerquery.record.RecordStore;
 import org.peerquery.transport.AddressBook;
@@ -41,6 +47,7 @@ final class RecordCache {
 
   /** One committed state of a member, compared by identity. */
   static final class State {
+    private final String peer;
     private final long id;
 
     /** A repaired snapshot keeps its id, so only this evicts the rows of a damaged file. */
@@ -49,11 +56,19 @@ final class RecordCache {
     /** An upgrade of one keeps the id too, and can correct how rows are read. */
     private final List<Member> replicas;
 
+    private final int replicaHash;
     private final RecordStore store;
     private volatile long lastUseNanos = System.nanoTime();
 
-    private State(long id, long manifestRevision, List<Member> replicas, RecordStore store) {
+    private State(
+        String peer, long id, long manifestRevision, List<Member> replicas, RecordStore store) {
+      this.peer = peer;
       this.id = id;
+      replicaHash =
+          replicas.stream()
+              .map(member -> Arrays.hashCode(member.toProto().toByteArray()))
+              .toList()
+              .hashCode();
       this.manifestRevision = manifestRevision;
       this.replicas = replicas;
       this.store = store;
@@ -72,6 +87,7 @@ final class RecordCache {
 
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicBoolean isEvicting = new AtomicBoolean();
+  private volatile Consumer<Supplier<SharedRecords.Entry>> fetchListener = _ -> {};
   private boolean isExpiryScheduled;
   private volatile Manifests manifests = Manifests.EMPTY;
 
@@ -109,8 +125,44 @@ final class RecordCache {
     if (totalBytes.get() < maxBytes) {
       key.state.store.putOutcome(key.fetchKey, entry);
     }
-    if (needsEviction() && isEvicting.compareAndSet(false, true)) {
-      Thread.startVirtualThread(this::evictSegments);
+    startEviction();
+  }
+
+  /** Like {@link #putEntry}, and offers the records that {@code request} has returned to others. */
+  void putFetchedEntry(RecordKey key, RecordRequest request, FetchOutcome entry) {
+    putEntry(key, entry);
+    RecordSet records = entry.records();
+    State state = key.state;
+    if (records != null && state.equals(states.get(state.peer))) {
+      fetchListener.accept(
+          () ->
+              SharedRecords.Entry.newBuilder()
+                  .setMember(state.peer)
+                  .setStateId(state.id)
+                  .setManifestRevision(state.manifestRevision)
+                  .setReplicaHash(state.replicaHash)
+                  .setRecords(FetchedRecordsCodec.encodeRecords(key.fetchKey, request, records))
+                  .build());
+    }
+  }
+
+  void setFetchListener(Consumer<Supplier<SharedRecords.Entry>> listener) {
+    fetchListener = listener;
+  }
+
+  /** Returns whether another coordinator's {@code entry} is new, and of the state cached here. */
+  boolean putSharedEntry(SharedRecords.Entry entry) {
+    State state = states.get(entry.getMember());
+    startEviction();
+    try {
+      return state != null
+          && state.id == entry.getStateId()
+          && state.manifestRevision == entry.getManifestRevision()
+          && state.replicaHash == entry.getReplicaHash()
+          && totalBytes.get() < maxBytes
+          && FetchedRecordsCodec.storeRecords(entry.getRecords(), state.store);
+    } catch (PeerQueryException otherLayoutOrRelease) {
+      return false;
     }
   }
 
@@ -171,6 +223,7 @@ final class RecordCache {
     }
     State state =
         new State(
+            peer,
             id,
             manifestRevision,
             listReplicas(peer),
@@ -222,6 +275,12 @@ final class RecordCache {
     dropIdleStates(sinceNanos);
     if (states.values().stream().anyMatch(state -> state.manifestRevision == 0)) {
       scheduleExpiry();
+    }
+  }
+
+  private void startEviction() {
+    if (needsEviction() && isEvicting.compareAndSet(false, true)) {
+      Thread.startVirtualThread(this::evictSegments);
     }
   }
 

@@ -63,7 +63,7 @@ final class RecordReads {
   private static final int MAX_QUEUED_REPLY_COUNT = 4_096;
 
   /** Decoding and storing rows would take four fifths of the event loop's time. */
-  private static final Executor DECODERS = createDecoders();
+  static final Executor DECODERS = createDecoders();
 
   /** The records of one member. They must all be of one state. */
   private final class Read {
@@ -403,7 +403,7 @@ final class RecordReads {
   private FetchOutcome storeResult(Miss miss, SubqueryResult result) {
     RecordSet records = result.failure() == null ? readRecords(miss, result) : null;
     FetchOutcome entry = new FetchOutcome(records, records == null ? rowLimit : 0);
-    cache.putEntry(miss.key, entry);
+    cache.putFetchedEntry(miss.key, miss.request, entry);
     return entry;
   }
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +29,7 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.RecordProto.SharedRecords;
 import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
@@ -194,6 +198,59 @@ class RecordReadsTest {
   }
 
   @Test
+  void partnerReceivesTheRecordsOfItsOwnState() throws Exception {
+    network.promoteCoordinator(0);
+    Dispatcher partner = network.promoteCoordinator(3).pinManifests(createManifests(1, snapshot));
+    findName(partner, "Hamann");
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    LongAdder received = ((ScreeningDispatcher) partner).counters().receivedFetches;
+
+    findName(dispatcher, "Kant");
+    waitUntil("the partner has the records", () -> received.sum() == 1);
+
+    assertThat(findName(partner, "Kant")).isEqualTo(createResult(snapshot, "Kant"));
+    assertThat(taskCount).hasValue(2);
+  }
+
+  @Test
+  void sharedRecordsOfAnotherStateAreIgnored() {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+    RecordCache cache = ((ScreeningDispatcher) dispatcher).records();
+    List<SharedRecords.Entry> entries = new CopyOnWriteArrayList<>();
+    cache.setFetchListener(encoder -> entries.add(encoder.get()));
+    findName(dispatcher, "Kant");
+    SharedRecords.Entry earlier = entries.getFirst();
+    findName(pinSnapshot(2, snapshot), "Hamann");
+    SharedRecords.Entry current = earlier.toBuilder().setManifestRevision(2).build();
+
+    assertThat(cache.putSharedEntry(earlier)).isFalse();
+    assertThat(cache.putSharedEntry(current.toBuilder().setStateId(1).build())).isFalse();
+    assertThat(cache.putSharedEntry(current.toBuilder().setReplicaHash(1).build())).isFalse();
+    assertThat(cache.putSharedEntry(current)).isTrue();
+  }
+
+  @Test
+  void onlyAPartnerMayShareRecords() {
+    network.promoteCoordinator(0);
+    network.promoteCoordinator(3);
+    assertThat(
+            network
+                .getPeer(4)
+                .getTransport()
+                .sendRequest(
+                    "p0", Dispatchers.SHARED_RECORDS, new byte[0], Deadline.afterMillis(30_000)))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableOfType(ExecutionException.class)
+        .withMessageContaining("no partner");
+
+    List<String> coordinators = List.of("a", "b", "c", "d", "e");
+    assertThat(coordinators.stream().map(name -> RecordSharing.listPartners(coordinators, name)))
+        .containsExactly(
+            List.of("b"), List.of("a"), List.of("d", "e"), List.of("c", "e"), List.of("c", "d"));
+    assertThat(RecordSharing.listPartners(List.of("a"), "a")).isEmpty();
+  }
+
+  @Test
   void memberWithTooManyRecordsGetsItsSubqueryAndNoSecondFetch() throws Exception {
     SqliteFixture.executeSql(
         directory,
@@ -302,11 +359,12 @@ class RecordReadsTest {
   }
 
   private Dispatcher pinSnapshot(long dataVersion, Snapshot pinned) {
+    return network.getDispatcher().pinManifests(createManifests(dataVersion, pinned));
+  }
+
+  private static Manifests createManifests(long dataVersion, Snapshot pinned) {
     Manifest manifest = Manifest.createDraft(OWNER, 1, pinned.getId(), 0, 0, MirrorSet.NONE);
-    return network
-        .getDispatcher()
-        .pinManifests(
-            new Manifests(dataVersion, Map.of(OWNER, manifest.assignVersion(dataVersion, false))));
+    return new Manifests(dataVersion, Map.of(OWNER, manifest.assignVersion(dataVersion, false)));
   }
 
   private static void waitForSharedFetch(Dispatcher dispatcher) {

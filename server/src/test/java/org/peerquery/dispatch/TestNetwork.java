@@ -71,6 +71,19 @@ public final class TestNetwork implements AutoCloseable {
             identity.getFingerprint()));
   }
 
+  /** Gives the peer at {@code index} the coordinator's role, and returns its dispatcher. */
+  Dispatcher promoteCoordinator(int index) {
+    Identity identity = peers[index].getIdentity();
+    addressBook.putMember(
+        new Member(
+            identity.getName(),
+            "127.0.0.1",
+            peers[index].getPort(),
+            Set.of(Role.COORDINATOR),
+            identity.getFingerprint()));
+    return dispatchers[index];
+  }
+
   void restartPeer(int index) {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort());
   }
