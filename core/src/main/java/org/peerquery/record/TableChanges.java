@@ -24,7 +24,7 @@ public record TableChanges(List<Row> insertedRows, List<char[]> deletedRows) {
             : cell instanceof LocalDate date
                 ? Long.hashCode(date.toEpochDay())
                 : Values.formatValue(cell).hashCode();
-    return (char) Math.max(1, hash * 0x9E3779B9 >>> Character.SIZE);
+    return (char) Math.max(1, (hash * 0x9E3779B9) >>> Character.SIZE);
   }
 
   /** Returns whether {@code row}, in which NULL stands for any cell, may be a deleted row. */

@@ -32,7 +32,6 @@ final class MemberReads {
 
   private final Dispatch dispatch;
   private final SummaryChecker checker;
-  private final RecordCache cache;
   private final CallScope scope;
   private final RecordReads recordReads;
   private final ResultCollector collector;
@@ -46,7 +45,6 @@ final class MemberReads {
   MemberReads(Dispatch dispatch, SummaryChecker checker, RecordCache cache) {
     this.dispatch = dispatch;
     this.checker = checker;
-    this.cache = cache;
     this.scope = new CallScope(dispatch, dispatch.header());
     this.recordReads = new RecordReads(dispatch, this, cache);
     this.collector = dispatch.collector();
