@@ -27,6 +27,9 @@ final class PlanSharing {
   /** A smaller graph is searched too quickly for sharing to matter. */
   private static final int MIN_EDGE_COUNT = 256;
 
+  /** The rewritings for each edge that the search of a core plan may make without a permit. */
+  private static final int MAX_UNSCHEDULED_COST = 8;
+
   private static final int MAX_FAMILY_COUNT = 8192;
   private static final long MAX_CONSTANT_BYTES = 4096;
 
@@ -45,6 +48,17 @@ final class PlanSharing {
 
   private record Projection(CompiledGraph graph, GoalPlanner.Result result, KeptSearch search) {}
 
+  private record Cost(int rewritingCount, long cpuNanos) {
+    private static final int SAMPLE_COUNT = 64;
+
+    /** Treats this as a moving average. */
+    Cost addSample(Cost sample) {
+      return new Cost(
+          rewritingCount + (sample.rewritingCount - rewritingCount) / SAMPLE_COUNT,
+          cpuNanos + (sample.cpuNanos - cpuNanos) / SAMPLE_COUNT);
+    }
+  }
+
   private final PlanCache plans;
   private final PlanSource source;
   private final WideSearcher wideSearcher;
@@ -52,6 +66,9 @@ final class PlanSharing {
   private final Cache<RootGoal, Projection> projections;
   private final Cache<GoalFamily.Key, GoalFamily> families =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FAMILY_COUNT).build();
+
+  /** Of the recent direct searches. A lost update is harmless. */
+  private volatile Cost meanCost = new Cost(0, 0);
 
   /**
    * @param maxBytes the budget of the projected plans
@@ -99,7 +116,7 @@ final class PlanSharing {
     List<GoalOutline.Cell> cells = parts.outline().cells();
     GoalFamily family = getFamily(root.peer(), parts.outline().core(), graph);
     if (sharesAlways && family.findWideGoal(cells, plans) == null) {
-      recordDirectSearch(family, cells, 0, 0);
+      recordDirectSearch(family, cells, new Cost(0, 0));
       wideSearcher.runSearches(deadline.getRemainingMillis() / 4);
     }
     GoalFamily.WideGoal wide = family.findWideGoal(cells, plans);
@@ -115,14 +132,34 @@ final class PlanSharing {
       plans.discardPlan(root);
       return projection.result();
     }
+    return wide == null
+        ? searchDirectly(root, family, cells, graph, deadline, searches)
+        : source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+  }
+
+  /** Records the search in {@code family}, which has no wide plan with {@code cells}. */
+  private GoalPlanner.Result searchDirectly(
+      RootGoal root,
+      GoalFamily family,
+      List<GoalOutline.Cell> cells,
+      CompiledGraph graph,
+      Deadline deadline,
+      SearchScheduler searches) {
+    CpuShare cpu = new CpuShare();
     try {
-      CpuShare cpu = new CpuShare();
       GoalPlanner.Result result = source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
-      if (wide == null && (result.timedOut() || result.isShareable())) {
-        recordDirectSearch(
-            family, cells, result.plan().statistics().rewritingCount(), cpu.measureCpuNanos());
+      if (result.timedOut() || result.isShareable()) {
+        Cost cost = new Cost(result.plan().statistics().rewritingCount(), cpu.measureCpuNanos());
+        meanCost = meanCost.addSample(cost);
+        recordDirectSearch(family, cells, cost);
       }
       return result;
+    } catch (PeerQueryException e) {
+      // Wide plans are the way out of an overload, so they must not wait for searches to succeed.
+      if (e.getCode() == ErrorCode.OVERLOADED) {
+        recordDirectSearch(family, cells, meanCost);
+      }
+      throw e;
     } finally {
       wideSearcher.offerSearches(searches);
     }
@@ -134,9 +171,8 @@ final class PlanSharing {
         key -> new GoalFamily(key, sharesAlways ? 0 : graph.getEdges().size()));
   }
 
-  private void recordDirectSearch(
-      GoalFamily family, List<GoalOutline.Cell> cells, int rewritingCount, long cpuNanos) {
-    if (family.recordDirectSearch(cells, rewritingCount, cpuNanos)) {
+  private void recordDirectSearch(GoalFamily family, List<GoalOutline.Cell> cells, Cost cost) {
+    if (family.recordDirectSearch(cells, cost.rewritingCount(), cost.cpuNanos())) {
       wideSearcher.addFamily(family);
     }
   }
@@ -177,8 +213,7 @@ final class PlanSharing {
     if (!otherStrictColumns.isEmpty()) {
       return null;
     }
-    GoalPlanner.Result core =
-        source.getPlan(parts.core(), graph, SearchLimit.NONE, deadline, searches);
+    GoalPlanner.Result core = getCorePlan(parts.core(), graph, deadline, searches);
     // Without a subquery, the asker would not notice that its code rows have changed.
     if (!core.isShareable()
         || (!graph.getConstantTables(graph.getPeerIndex(parts.core().peer())).isEmpty()
@@ -192,6 +227,18 @@ final class PlanSharing {
       result.plan().subqueries().forEach(PeerSubquery::findGoals);
     }
     return search.hasLimitedPeer() ? null : new Projection(graph, result, search);
+  }
+
+  /** Most of these searches are too short to wait behind direct ones. */
+  private GoalPlanner.Result getCorePlan(
+      RootGoal core, CompiledGraph graph, Deadline deadline, SearchScheduler searches) {
+    SearchLimit limit =
+        new SearchLimit((long) MAX_UNSCHEDULED_COST * graph.getEdges().size(), Long.MAX_VALUE);
+    try {
+      return source.getPlan(core, graph, limit, deadline, SearchScheduler.IMMEDIATE);
+    } catch (SearchLimit.ExceededException e) {
+      return source.getPlan(core, graph, SearchLimit.NONE, deadline, searches);
+    }
   }
 
   /** Returns null if that fails. It leaves half of the time for a direct search. */

@@ -3,7 +3,7 @@ package org.peerquery.rewrite;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.OutputSources;
@@ -24,13 +24,13 @@ final class ProjectedPlan {
 
   private final KeptSearch search;
   private final List<Integer> coreColumns;
-  private final Set<String> coreLimitedPeers;
+  private final KeptSearch coreSearch;
 
   /** All members are screened with one list. */
   private volatile Filters lastFilters = new Filters(List.of(), List.of());
 
-  private ProjectedPlan(KeptSearch search, GoalPlan core, List<Integer> coreColumns) {
-    coreLimitedPeers = core.lateLimitedPeers();
+  private ProjectedPlan(KeptSearch search, KeptSearch coreSearch, List<Integer> coreColumns) {
+    this.coreSearch = coreSearch;
     this.search = search;
     this.coreColumns = coreColumns;
   }
@@ -41,10 +41,11 @@ final class ProjectedPlan {
    */
   static GoalPlanner.Result createPlan(
       KeptSearch search, GoalPlanner.Result core, List<Integer> coreColumns) {
-    ProjectedPlan plan = new ProjectedPlan(search, core.plan(), coreColumns);
+    ProjectedPlan plan =
+        new ProjectedPlan(search, Objects.requireNonNull(core.search()), coreColumns);
     List<PeerSubquery> subqueries = new ArrayList<>(core.plan().subqueries().size());
     for (PeerSubquery subquery : core.plan().subqueries()) {
-      Member member = plan.new Member(subquery);
+      Member member = plan.new Member(search.getTrace().getGraph().getPeerIndex(subquery.peer()));
       subqueries.add(
           new PeerSubquery(subquery.peer(), member, member.getPaths(), subquery.getWitnessPath()));
     }
@@ -83,18 +84,17 @@ final class ProjectedPlan {
 
   /** The subquery of one member, which is created when the core plan first fails to exclude it. */
   private final class Member implements RecordBody {
-    private final PeerSubquery core;
+    private final int peerIndex;
     private volatile @Nullable LazySubquery body;
 
-    Member(PeerSubquery core) {
-      this.core = core;
+    Member(int peerIndex) {
+      this.peerIndex = peerIndex;
     }
 
     private synchronized LazySubquery getBody() {
       LazySubquery known = body;
       if (known == null) {
-        known =
-            new LazySubquery(search, search.getTrace().getGraph().getPeerIndex(core.peer()), null);
+        known = new LazySubquery(search, peerIndex, null);
         body = known;
       }
       return known;
@@ -133,10 +133,10 @@ final class ProjectedPlan {
     @Override
     public boolean excludesFilters(
         long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
-      // Goals that a limit has cut short prove nothing, and the answer would not report that limit.
-      return (core.excludesFilters(fingerprint, listCoreFilters(filters), test)
-              && (coreLimitedPeers.isEmpty() || !coreLimitedPeers.contains(core.peer())))
-          || getBody().excludesFilters(fingerprint, filters, test);
+      // The core plan's goals take no part, since no answer would report a limit that they meet.
+      return fingerprint == search.getTrace().getGraph().getPeer(peerIndex).getLayoutFingerprint()
+          && (coreSearch.excludesFilters(peerIndex, listCoreFilters(filters), test)
+              || getBody().excludesFilters(fingerprint, filters, test));
     }
   }
 }
