@@ -179,7 +179,7 @@ export function createAnswerPanel(session, errorView) {
       ...createWarningBoxes(answer.warnings),
       createElement(
         "div",
-        { className: "answer" },
+        { className: link.search === SEARCH_BOX_TITLE ? "answer wide" : "answer" },
         createElement("div", { className: "card" }, toolbar, linkArea, rows),
         coverage.element,
       ),

@@ -111,7 +111,7 @@ export function createCountSummary(noun, answers, filters, onFilter, onRetry) {
     createElement(
       "div",
       { className: "charts" },
-      ...(byYear?.rows.length ? [createYearChart(byYear)] : []),
+      ...(byYear?.rows.some(([year]) => year !== null) ? [createYearChart(byYear)] : []),
       ...createLists("archive", byArchive),
       ...createLists("kind", byKind),
     ),

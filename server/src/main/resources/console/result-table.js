@@ -16,6 +16,8 @@ import {
 const PAGE_SIZE = 25;
 /** All but the start of the digest that names a record without a key. */
 const DIGEST_SUFFIX = /(?<=\/[0-9a-f]{6})[0-9a-f]{26}(?=(?::\d+)?$)/;
+/** The middle of a key that would widen the table. */
+const LONG_KEY_MIDDLE = /(?<=\/[^/]{8})[^/]{17,}(?=[^/]{8}$)/;
 const MAX_NAMED_SOURCES = 3;
 
 /**
@@ -105,7 +107,10 @@ export function createResultTable(answer, onSelectPeers, explainRow, locateRow) 
             "td",
             { className: isNumber(cell) ? "number" : "" },
             hasRecordLinks && index === columns.length - 1 && cell !== null
-              ? createRecordLink(formatCell(cell).replace(DIGEST_SUFFIX, "…"), cells[index + 1])
+              ? createRecordLink(
+                  formatCell(cell).replace(DIGEST_SUFFIX, "…").replace(LONG_KEY_MIDDLE, "…"),
+                  cells[index + 1],
+                )
               : createCellContent(cell),
           ),
         ),

@@ -60,8 +60,8 @@ export function createRowLocator(queryNames, queryAncestors) {
 }
 
 /**
- * Returns `answer` with one row for each record, in which different texts are joined. `rowIndexes`
- * has the rows of `answer` that each one stands for.
+ * Returns `answer` with one row for each record, in which different texts are joined, and without
+ * the columns that no row knows. `rowIndexes` has the rows of `answer` that each one stands for.
  * @param {Answer} answer
  */
 export function mergeRecords(answer) {
@@ -73,15 +73,17 @@ export function mergeRecords(answer) {
     indexesByRecord.set(record, [...(indexesByRecord.get(record) ?? []), index]);
   }
   const rowIndexes = [...indexesByRecord.values()];
+  const columnIndexes = [...answer.columns.keys()].filter(
+    (column) => column >= recordColumn || answer.rows.some((row) => row[column] !== null),
+  );
+  const columns = columnIndexes.map((column) => answer.columns[column]);
   const rows = rowIndexes.map((indexes) =>
-    answer.columns.map((_, column) =>
-      joinCells(indexes.map((index) => answer.rows[index][column])),
-    ),
+    columnIndexes.map((column) => joinCells(indexes.map((index) => answer.rows[index][column]))),
   );
   const sources = rowIndexes.map((indexes) => [
     ...new Set(indexes.flatMap((index) => answer.sources[index])),
   ]);
-  return { answer: { ...answer, rows, sources }, rowIndexes };
+  return { answer: { ...answer, columns, rows, sources }, rowIndexes };
 }
 
 /** @param {Cell[]} cells */

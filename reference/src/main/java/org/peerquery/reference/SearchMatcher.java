@@ -175,7 +175,8 @@ final class SearchMatcher {
               .sum();
       long share =
           foundCount == 0 ? 0 : Math.min(1000, 1000 * foundCount / WordMatcher.countWords(cell));
-      score += levelWeight * (rank == 0 ? 4 : rank == 1 ? 2 : 1) * foundCount * (1000 + share);
+      score +=
+          (long) levelWeight * (rank == 0 ? 4 : rank == 1 ? 2 : 1) * foundCount * (1000 + share);
     }
     return score;
   }

@@ -32,6 +32,8 @@ public final class SearchBox {
   public record Statement(String sql, List<String> params) {}
 
   /**
+   * What a user has entered and chosen.
+   *
    * @param filters the chosen {@code year}, {@code archive} and {@code kind}, and the {@code
    *     record} whose ancestors to list
    * @param names the chosen spellings. With {@code ids}, they replace {@code text}.
