@@ -27,7 +27,7 @@ public final class GoalStore {
   private static final int PROJECTION_BYTES = 160;
   private static final int BLOCK_BYTES = 20;
 
-  public static final int[] EMPTY_BLOCK = {0, 1};
+  private static final int[] EMPTY_BLOCK = {0, 1};
 
   private final int[][] blocks;
   private final Projection[] projections;
@@ -76,6 +76,11 @@ public final class GoalStore {
       start += wordsPerGoal;
     }
     return block;
+  }
+
+  /** Returns the block without goals, which the caller must not modify. */
+  public static int[] getEmptyBlock() {
+    return EMPTY_BLOCK;
   }
 
   /** Returns an array that another store can share, if its projections have the same ids. */

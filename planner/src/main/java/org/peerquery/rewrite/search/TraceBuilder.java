@@ -141,7 +141,7 @@ final class TraceBuilder {
   private int[] createBlock(
       CompiledGraph.Node node, int[] sortedEntries, int start, int end, SearchContext context) {
     if (start == end) {
-      return GoalStore.EMPTY_BLOCK;
+      return GoalStore.getEmptyBlock();
     }
     int first = sortedEntries[start];
     if (earlier != null
