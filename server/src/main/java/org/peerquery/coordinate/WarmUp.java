@@ -223,6 +223,7 @@ final class WarmUp {
             .toList();
     for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
       QueryCall call = declinedQuery.getAndSet(null);
+      NetworkView view = graphs.getLatestView();
       if (call == null) {
         String sql = deriveQuery(layout, filled, random);
         if (sql != null) {
@@ -231,7 +232,7 @@ final class WarmUp {
               NetworkView.createView(graph, Manifests.EMPTY),
               createCall(mapping.target(), sql));
         }
-      } else if (graphs.getLatestView() instanceof NetworkView view) {
+      } else if (view != null) {
         runQuery(pipeline.get().withDispatcher(dispatcher), view, call);
       }
     }
