@@ -21,8 +21,8 @@ import org.peerquery.model.RetainedNames;
 import org.peerquery.model.Versions;
 import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.proto.ServiceProto.QueryReply;
-import org.peerquery.publish.PublicationCheck;
 import org.peerquery.registry.GraphSource;
+import org.peerquery.registry.PublicationCheck;
 import org.peerquery.transport.Transport;
 
 /**

@@ -37,6 +37,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.registry.ManifestRegistry;
+import org.peerquery.registry.PublicationCheck;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.catalog.Catalog;
@@ -299,18 +300,23 @@ public final class Publisher implements AutoCloseable {
     return new PublishStatus(progress, nextPublishAt, problem);
   }
 
-  /** Cancels a running publish, which may still take effect if its manifest was sent. */
   /** Answers a {@link PublicationCheck}. It does not block. */
   public CompletableFuture<byte[]> handlePublicationCheck(Message request) {
-    if (hasLeft.getAsBoolean()
-        || !PublicationCheck.decodeCheck(request.payload())
-            .matchesMember(log, publishesSnapshots ? null : catalog.findLayout())) {
+    if (hasLeft.getAsBoolean() || !matchesCheck(PublicationCheck.decodeCheck(request.payload()))) {
       throw new PeerQueryException(
           ErrorCode.PRECONDITION_FAILED, "peer '" + name + "' has left or published since");
     }
     return CompletableFuture.completedFuture(new byte[0]);
   }
 
+  private boolean matchesCheck(PublicationCheck check) {
+    return !log.hasPendingRequest(check.manifestVersion())
+        && (check.snapshotRequestId() != 0
+            ? log.hasRequest(check.snapshotRequestId())
+            : !publishesSnapshots && check.matchesCodeRows(catalog.findLayout()));
+  }
+
+  /** Cancels a running publish, which may still take effect if its manifest was sent. */
   @Override
   public void close() {
     isClosed = true;

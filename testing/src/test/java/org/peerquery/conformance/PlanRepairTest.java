@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,19 +12,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerquery.execute.Answer;
-import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
-import org.peerquery.generate.NetworkWriter;
 import org.peerquery.generate.Workload;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.model.Deadline;
-import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
-import org.peerquery.model.Query;
-import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
 
@@ -41,9 +34,6 @@ final class PlanRepairTest {
 
   @TempDir Path directory;
 
-  private Planner activePlanner;
-  private QueryPlan lastPlan;
-
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("networkCount", 2));
   }
@@ -52,65 +42,45 @@ final class PlanRepairTest {
   @MethodSource("listSeeds")
   void repairedPlansGiveTheAnswersOfNewPlansWithFewerRewritings(int seed) throws Exception {
     GeneratedNetwork generated = new GeneratedNetwork(NetworkSpec.createDefault(seed, PEER_COUNT));
-    NetworkWriter writer = new NetworkWriter(generated, directory);
-    writer.writeDefinitions();
-    writer.writeDatabases(IntStream.range(0, PEER_COUNT).boxed().toList(), 0, () -> {});
     List<LetterQuery> queries =
         Stream.generate(new Workload(generated, seed)::drawQuery).limit(QUERY_COUNT).toList();
     Random random = new Random(seed);
     Planner repairingPlanner = new Planner();
     List<Integer> repairCounts = new ArrayList<>();
     List<Integer> searchCounts = new ArrayList<>();
-    try (LocalNetwork network =
-        new LocalNetwork(NetworkDirectory.scanDirectory(directory), this::planQuery)) {
+    try (var network = new GeneratedLocalNetwork(generated, directory)) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (int edit = 0; edit < EDITS_PER_ROUND; edit++) {
           MappingSpec mapping = generated.drawEdit(random);
           network.saveMapping(
               mapping.name(), random.nextInt(3) == 0 ? "" : generated.formatMapping(mapping));
-          runQuery(network, repairingPlanner, generated, queries.get(random.nextInt(QUERY_COUNT)));
-          repairCounts.add(countRewritings());
+          network.runQuery(repairingPlanner, queries.get(random.nextInt(QUERY_COUNT)));
+          repairCounts.add(countRewritings(network.getLastPlan()));
         }
         Planner newPlanner = new Planner();
         for (LetterQuery query : queries) {
-          Answer expected = runQuery(network, newPlanner, generated, query);
-          searchCounts.add(countRewritings());
-          Answer actual = runQuery(network, repairingPlanner, generated, query);
+          Answer expected = network.runQuery(newPlanner, query);
+          searchCounts.add(countRewritings(network.getLastPlan()));
+          Answer actual = network.runQuery(repairingPlanner, query);
           assertThat(actual.isComplete()).isTrue();
           assertThat(actual.rows()).containsExactlyInAnyOrderElementsOf(expected.rows());
           assertThat(actual.listCoveredPeers()).isEqualTo(expected.listCoveredPeers());
-          assertThat(network.getGraph().mappings().keySet()).containsAll(listPathMappings());
+          assertThat(network.getGraph().mappings().keySet())
+              .containsAll(listPathMappings(network.getLastPlan()));
         }
       }
     }
     assertThat(computeMedian(repairCounts)).isLessThan(computeMedian(searchCounts));
   }
 
-  private QueryPlan planQuery(MappingGraph graph, String peer, Query query, Deadline deadline) {
-    lastPlan = activePlanner.planQuery(graph, peer, query, deadline);
-    return lastPlan;
-  }
-
-  private Answer runQuery(
-      LocalNetwork network, Planner planner, GeneratedNetwork generated, LetterQuery query) {
-    activePlanner = planner;
-    String asker = generated.getPeerNames().get(query.asker());
-    LetterQuery.Statement statement = query.formatStatement(generated);
-    return network.executeQuery(
-        asker,
-        network.parseQuery(asker, statement.sql(), statement.params()),
-        Map.of(),
-        ExecutionLimits.DEFAULT);
-  }
-
-  private int countRewritings() {
-    return lastPlan.goalPlans().values().stream()
+  private static int countRewritings(QueryPlan queryPlan) {
+    return queryPlan.goalPlans().values().stream()
         .mapToInt(plan -> plan.statistics().rewritingCount())
         .sum();
   }
 
-  private List<String> listPathMappings() {
-    return lastPlan.goalPlans().values().stream()
+  private static List<String> listPathMappings(QueryPlan queryPlan) {
+    return queryPlan.goalPlans().values().stream()
         .flatMap(plan -> plan.subqueries().stream())
         .map(PeerSubquery::paths)
         .flatMap(List::stream)

@@ -1,4 +1,4 @@
-package org.peerquery.publish;
+package org.peerquery.registry;
 
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +32,7 @@ public record PublicationCheck(long manifestVersion, long snapshotRequestId, int
         computeChecksum(view.graph().getLayout(member)));
   }
 
-  static PublicationCheck decodeCheck(byte[] payload) {
+  public static PublicationCheck decodeCheck(byte[] payload) {
     var check = Messages.parseMessage(ServiceProto.PublicationCheck.parser(), payload);
     return new PublicationCheck(
         check.getManifestVersion(), check.getSnapshotRequestId(), check.getCodeRowChecksum());
@@ -48,11 +48,8 @@ public record PublicationCheck(long manifestVersion, long snapshotRequestId, int
   }
 
   /** {@code liveLayout} is null if the member's database cannot be read. */
-  boolean matchesMember(PublishLog log, @Nullable Layout liveLayout) {
-    return !log.hasPendingRequest(manifestVersion)
-        && (snapshotRequestId != 0
-            ? log.hasRequest(snapshotRequestId)
-            : liveLayout != null && computeChecksum(liveLayout) == codeRowChecksum);
+  public boolean matchesCodeRows(@Nullable Layout liveLayout) {
+    return liveLayout != null && computeChecksum(liveLayout) == codeRowChecksum;
   }
 
   private static int computeChecksum(Layout layout) {
