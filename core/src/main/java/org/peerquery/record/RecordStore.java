@@ -64,7 +64,16 @@ public final class RecordStore {
   }
 
   /** Keeps the records of {@code key} if {@code outcome} has none. */
-  public synchronized void putOutcome(FetchKey key, FetchOutcome outcome) {
+  public void putOutcome(FetchKey key, FetchOutcome outcome) {
+    RecordSet records = outcome.records();
+    if (records != null) {
+      // The rows keep their bytes, so lookups do not wait for the packing.
+      records.getTables().forEach(TableRows::listPackedRows);
+    }
+    putPackedOutcome(key, outcome);
+  }
+
+  private synchronized void putPackedOutcome(FetchKey key, FetchOutcome outcome) {
     if (isClosed) {
       return;
     }

@@ -99,8 +99,9 @@ final class RandomPageTest {
           WITH RECURSIVE number(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM number WHERE n < 8)
           INSERT INTO letter (title, code) SELECT 'first', '%1$s' || n FROM number WHERE '%1$s' < 'd';
           INSERT INTO letter (title, code) VALUES ('second %1$s', 'x'), (NULL, 'x');
-          """;
-      peers.put(peer, new CaseFile.Peer(SCHEMA + rows.formatted(peer), "tables: all"));
+          """
+              .formatted(peer);
+      peers.put(peer, new CaseFile.Peer(SCHEMA + rows, "tables: all"));
       mappings.put(
           peer,
           "INSERT INTO a.letter SELECT title, note, code, width FROM %s.letter".formatted(peer));
