@@ -16,7 +16,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.feature.CellSource;
+import org.peerquery.rewrite.factor.CellSource;
 import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;

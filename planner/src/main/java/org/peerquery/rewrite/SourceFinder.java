@@ -1,11 +1,15 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.factor.SourceMemo;
+import java.util.Objects;
+import java.util.Collections;
+import org.peerquery.rewrite.feature.CellFeature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.feature.CellSource;
+import org.peerquery.rewrite.factor.CellSource;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.StepTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -25,7 +29,7 @@ final class SourceFinder {
   private final int column;
 
   /** By node, the features that have the column. */
-  private final @Nullable FeatureTable[] tablesByNode;
+  private final List<@Nullable List<CellFeature>> featuresByNode;
 
   /** Peers of the same layout share their lists, which keeps a screen in the processor's cache. */
   private final Map<List<CellSource>, List<CellSource>> lists = new HashMap<>();
@@ -34,43 +38,75 @@ final class SourceFinder {
     this.trace = trace;
     this.column = column;
     this.context = context;
-    tablesByNode = new FeatureTable[trace.getGraph().getNodeCount()];
+    featuresByNode = new ArrayList<>(Collections.nCopies(trace.getGraph().getNodeCount(), null));
   }
 
   /** Returns null if a limit may have left out a source. */
   @Nullable List<CellSource> findSources(int peerIndex) {
     CompiledPeer peer = trace.getGraph().getPeer(peerIndex);
-    FeatureTable stored = context.createTable(peer.getStoredFactors());
-    FeatureTable arrived = null;
-    boolean isComplete = true;
+    List<CellSource> union = List.of();
+    boolean isShared = true;
     for (SubqueryBuilder.Origin origin : SubqueryBuilder.listOrigins(trace, peerIndex)) {
       CompiledGraph.Edge edge = origin.edge();
-      if (edge == null) {
-        isComplete &= unfoldFeatures(getTable(origin.node()), peer.getStoredTransition(), stored);
-      } else {
-        arrived = arrived != null ? arrived : context.createTable(peer.getFactors());
-        isComplete &= unfoldFeatures(getTable(origin.node()), edge.transition(), arrived);
+      SourceMemo memo =
+          (edge == null ? peer.getStoredTransition() : Objects.requireNonNull(edge.transition()))
+              .getCellSources();
+      for (CellFeature feature : getFeatures(origin.node())) {
+        List<CellSource> sources = memo.findSources(feature.getMemoKey());
+        if (sources == null) {
+          sources = unfoldSources(feature, origin, peer);
+          if (sources == null) {
+            return null;
+          }
+          sources = memo.addSources(feature.getMemoKey(), sources);
+        }
+        if (union.isEmpty()) {
+          union = sources;
+        } else if (!union.containsAll(sources)) {
+          union = isShared ? new ArrayList<>(union) : union;
+          isShared = false;
+          for (CellSource source : sources) {
+            addSource(source, union);
+          }
+        }
       }
     }
-    isComplete &= arrived == null || unfoldFeatures(arrived, peer.getStoredTransition(), stored);
-    List<CellSource> sources = new ArrayList<>(2);
-    for (int feature = 0; feature < stored.getSize(); feature++) {
-      CellSource source = CellSource.findSource(stored, feature, column);
-      if (source != null && !sources.contains(source)) {
-        sources.add(source);
-      }
-    }
-    return isComplete ? lists.computeIfAbsent(sources, List::copyOf) : null;
+    return isShared ? union : lists.computeIfAbsent(union, List::copyOf);
   }
 
-  private FeatureTable getTable(CompiledGraph.Node node) {
-    FeatureTable table = tablesByNode[node.getIndex()];
-    if (table == null) {
-      table = context.createTable(trace.getGraph().getPeer(node.getPeerIndex()).getFactors());
-      trace.restoreFeatures(node, column, table);
-      tablesByNode[node.getIndex()] = table;
+  private static void addSource(@Nullable CellSource source, List<CellSource> sources) {
+    if (source != null && !sources.contains(source)) {
+      sources.add(source);
     }
-    return table;
+  }
+
+  private List<CellFeature> getFeatures(CompiledGraph.Node node) {
+    List<CellFeature> features = featuresByNode.get(node.getIndex());
+    if (features == null) {
+      features = trace.listCellFeatures(node, column);
+      featuresByNode.set(node.getIndex(), features);
+    }
+    return features;
+  }
+
+  /** Returns null if a limit left out a result. */
+  private @Nullable List<CellSource> unfoldSources(
+      CellFeature feature, SubqueryBuilder.Origin origin, CompiledPeer peer) {
+    FeatureTable table =
+        context.createTable(trace.getGraph().getPeer(origin.node().getPeerIndex()).getFactors());
+    feature.restoreFeature(table);
+    CompiledGraph.Edge edge = origin.edge();
+    FeatureTable arrived = edge == null ? table : context.createTable(peer.getFactors());
+    FeatureTable stored = context.createTable(peer.getStoredFactors());
+    if ((edge != null && !unfoldFeatures(table, edge.transition(), arrived))
+        || !unfoldFeatures(arrived, peer.getStoredTransition(), stored)) {
+      return null;
+    }
+    List<CellSource> sources = new ArrayList<>(2);
+    for (int each = 0; each < stored.getSize(); each++) {
+      addSource(CellFeature.findSource(stored, each, column), sources);
+    }
+    return sources;
   }
 
   /** Adds the results to {@code source}. Returns false if a limit left some out. */

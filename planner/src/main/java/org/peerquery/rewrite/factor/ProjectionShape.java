@@ -108,6 +108,7 @@ public final class ProjectionShape {
   }
 
   private final ConversionTable table;
+  private final int id;
   private final List<Cell> cells;
 
   /** By one more than the id of a slot map, the id of its split; see {@link WordTables}. */
@@ -115,7 +116,8 @@ public final class ProjectionShape {
 
   private int splitCount;
 
-  ProjectionShape(ConversionTable table, List<Cell> cells) {
+  ProjectionShape(ConversionTable table, int id, List<Cell> cells) {
+    this.id = id;
     this.table = table;
     this.cells = cells;
   }
@@ -125,14 +127,18 @@ public final class ProjectionShape {
     return factors.getConversions().internShape(cells);
   }
 
+  int getId() {
+    return id;
+  }
+
   public List<Cell> getCells() {
     return cells;
   }
 
   /** Returns the memoized result of {@link #splitShape}, or null. */
   public @Nullable Split findSplit(int slotMapId) {
-    int id = WordTables.findValue(splitIds, SPLIT_ID_BITS, slotMapId + 1L);
-    return id == WordTables.ABSENT ? null : table.getSplit(id);
+    int splitId = WordTables.findValue(splitIds, SPLIT_ID_BITS, slotMapId + 1L);
+    return splitId == WordTables.ABSENT ? null : table.getSplit(splitId);
   }
 
   /** Returns the features into which an unfolding of the factor takes these columns. */
@@ -141,13 +147,13 @@ public final class ProjectionShape {
     if (known != null) {
       return known;
     }
-    int id = table.internSplit(ShapeSplitter.splitCells(cells, unfolding.getSlotMap(), table));
-    addSplit(unfolding.getSlotMapId(), id);
-    return table.getSplit(id);
+    int splitId = table.internSplit(ShapeSplitter.splitCells(cells, unfolding.getSlotMap(), table));
+    addSplit(unfolding.getSlotMapId(), splitId);
+    return table.getSplit(splitId);
   }
 
-  private synchronized void addSplit(int slotMapId, int id) {
+  private synchronized void addSplit(int slotMapId, int splitId) {
     table.addBytes(WordTables.ENTRY_BYTES);
-    splitIds = WordTables.addValue(splitIds, SPLIT_ID_BITS, splitCount++, slotMapId + 1L, id);
+    splitIds = WordTables.addValue(splitIds, SPLIT_ID_BITS, splitCount++, slotMapId + 1L, splitId);
   }
 }

@@ -47,7 +47,7 @@ public final class GoalScreen {
       Selection.Filter filter = filters.get(index);
       Projection.Cell cell = goals.getProjection(feature).findCell(filter.column());
       if (cell != null
-          && !CellSource.createSource(goals.getFactor(feature), cell)
+          && !cell.createSource(goals.getFactor(feature))
               .excludesDomain(filter.domain(), test)) {
         passedFilters |= 1L << index;
       }

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.feature;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerquery.rewrite.factor.Factor;
@@ -145,8 +146,8 @@ public final class GoalStore {
     return GoalList.joinFeatures(goal, goalFactors, goalProjections, columnCount);
   }
 
-  /** Adds to {@code table} the features with {@code column} of some goals at one node. */
-  public void restoreFeatures(int nodeIndex, int[] goalIndexes, int column, FeatureTable table) {
+  /** Lists the features with {@code column} of some goals at one node. */
+  public List<CellFeature> listCellFeatures(int nodeIndex, int[] goalIndexes, int column) {
     int[] block = blocks[nodeIndex];
     int[] union = new int[countGoalWords(block)];
     for (int goalIndex : goalIndexes) {
@@ -155,11 +156,14 @@ public final class GoalStore {
         union[word] |= block[start + word];
       }
     }
+    List<CellFeature> features = new ArrayList<>(4);
     for (int feature : listBits(union, 0, union.length)) {
-      if (getProjection(block, feature).findCell(column) != null) {
-        restoreFeature(block, feature, table);
+      Projection projection = getProjection(block, feature);
+      if (projection.findCell(column) != null) {
+        features.add(new CellFeature(getFactorId(block, feature), projection, column));
       }
     }
+    return features;
   }
 
   private int restoreFeature(int[] block, int feature, FeatureTable table) {

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite.search;
 
+import org.peerquery.rewrite.feature.CellFeature;
+import java.util.List;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
@@ -139,13 +141,13 @@ public final class SearchTrace {
     return goals.restoreGoal(getGoalPosition(entry), table);
   }
 
-  /** Adds to {@code table} the features with {@code column} of the kept goals at {@code node}. */
-  public void restoreFeatures(CompiledGraph.Node node, int column, FeatureTable table) {
+  /** Lists the features with {@code column} of the kept goals at {@code node}. */
+  public List<CellFeature> listCellFeatures(CompiledGraph.Node node, int column) {
     int[] goalIndexes = listEntries(node, KEPT);
     for (int index = 0; index < goalIndexes.length; index++) {
       goalIndexes[index] -= firstEntries[node.getIndex()];
     }
-    goals.restoreFeatures(node.getIndex(), goalIndexes, column, table);
+    return goals.listCellFeatures(node.getIndex(), goalIndexes, column);
   }
 
   public int getDepth(int entry) {
