@@ -1,5 +1,14 @@
 package org.peerquery.conformance;
 
+import org.peerquery.model.Mapping;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import org.peerquery.model.Query;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Deadline;
+import org.peerquery.sql.QueryParser;
+import org.peerquery.sql.MappingParser;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -71,6 +80,39 @@ final class PlanRepairTest {
       }
     }
     assertThat(computeMedian(repairCounts)).isLessThan(computeMedian(searchCounts));
+  }
+
+  @Test
+  void repairFindsNoGoalAgainThatAnEditedMappingStillGives() {
+    GeneratedNetwork generated = new GeneratedNetwork(NetworkSpec.createDefault(0, PEER_COUNT));
+    MappingGraph graph = generated.createGraph();
+    LetterQuery.Statement statement =
+        new Workload(generated, 0).createFullQuery(0, 0).formatStatement(generated);
+    String asker = generated.getPeerNames().getFirst();
+    Query query =
+        new QueryParser()
+            .parseQuery(statement.sql(), statement.params(), asker, graph.getLayout(asker));
+    SortedMap<String, Mapping> mappings = new TreeMap<>();
+    for (MappingSpec mapping : generated.getMappings()) {
+      // Other line numbers make it another mapping.
+      String sql = "\n" + generated.formatMapping(mapping);
+      mappings.put(mapping.name(), MappingParser.parseMapping(mapping.name(), sql, graph::getLayout));
+    }
+    MappingGraph edited = new MappingGraph(graph.version() + 1, graph.layouts(), mappings, graph.brokenMappings());
+    Planner planner = new Planner();
+
+    QueryPlan searched = planner.planQuery(graph, asker, query, Deadline.afterMillis(60_000));
+    QueryPlan repaired = planner.planQuery(edited, asker, query, Deadline.afterMillis(60_000));
+
+    assertThat(countRewritings(repaired)).isGreaterThan(PEER_COUNT);
+    assertThat(countKeptGoals(repaired)).isLessThan(countKeptGoals(searched) / 10);
+  }
+
+  private static int countKeptGoals(QueryPlan queryPlan) {
+    return countRewritings(queryPlan)
+        - queryPlan.goalPlans().values().stream()
+            .mapToInt(plan -> plan.statistics().prunedCount())
+            .sum();
   }
 
   private static int countRewritings(QueryPlan queryPlan) {
