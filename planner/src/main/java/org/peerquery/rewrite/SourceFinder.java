@@ -1,15 +1,15 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.factor.SourceMemo;
-import java.util.Objects;
-import java.util.Collections;
-import org.peerquery.rewrite.feature.CellFeature;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.factor.CellSource;
+import org.peerquery.rewrite.factor.SourceMemo;
+import org.peerquery.rewrite.feature.CellFeature;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.StepTable;
 import org.peerquery.rewrite.graph.CompiledGraph;

@@ -1,22 +1,16 @@
 package org.peerquery.conformance;
 
-import org.peerquery.model.Mapping;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import org.peerquery.model.Query;
-import org.peerquery.model.MappingGraph;
-import org.peerquery.model.Deadline;
-import org.peerquery.sql.QueryParser;
-import org.peerquery.sql.MappingParser;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,9 +21,15 @@ import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.Workload;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
+import org.peerquery.model.Query;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
+import org.peerquery.sql.MappingParser;
+import org.peerquery.sql.QueryParser;
 
 /**
  * Compares plans that have been repaired after each of many edits with plans from a new planner.
@@ -96,9 +96,11 @@ final class PlanRepairTest {
     for (MappingSpec mapping : generated.getMappings()) {
       // Other line numbers make it another mapping.
       String sql = "\n" + generated.formatMapping(mapping);
-      mappings.put(mapping.name(), MappingParser.parseMapping(mapping.name(), sql, graph::getLayout));
+      mappings.put(
+          mapping.name(), MappingParser.parseMapping(mapping.name(), sql, graph::getLayout));
     }
-    MappingGraph edited = new MappingGraph(graph.version() + 1, graph.layouts(), mappings, graph.brokenMappings());
+    MappingGraph edited =
+        new MappingGraph(graph.version() + 1, graph.layouts(), mappings, graph.brokenMappings());
     Planner planner = new Planner();
 
     QueryPlan searched = planner.planQuery(graph, asker, query, Deadline.afterMillis(60_000));

@@ -47,8 +47,7 @@ public final class GoalScreen {
       Selection.Filter filter = filters.get(index);
       Projection.Cell cell = goals.getProjection(feature).findCell(filter.column());
       if (cell != null
-          && !cell.createSource(goals.getFactor(feature))
-              .excludesDomain(filter.domain(), test)) {
+          && !cell.createSource(goals.getFactor(feature)).excludesDomain(filter.domain(), test)) {
         passedFilters |= 1L << index;
       }
     }

@@ -1,10 +1,10 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.feature.CellFeature;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
+import org.peerquery.rewrite.feature.CellFeature;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalStore;
 import org.peerquery.rewrite.graph.CompiledGraph;
