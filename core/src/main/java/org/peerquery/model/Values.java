@@ -179,4 +179,14 @@ public final class Values {
         ? "'" + text.replace("'", "''") + "'"
         : text;
   }
+
+  /** Returns a hash that is equal in every JVM, since it uses only those that the JDK specifies. */
+  public static int computePortableHash(Object value) {
+    if (value instanceof String || value instanceof Long) {
+      return value.hashCode();
+    }
+    return value instanceof LocalDate date
+        ? Long.hashCode(date.toEpochDay())
+        : formatValue(value).hashCode();
+  }
 }

@@ -1,6 +1,5 @@
 package org.peerquery.record;
 
-import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -13,17 +12,12 @@ import org.peerquery.model.Values;
  * @param deletedRows rows of the earlier state, as the {@link #hashCell} of each published column
  */
 public record TableChanges(List<Row> insertedRows, List<char[]> deletedRows) {
-  /** Another JVM compares the result, so only hash codes that the JDK specifies are used. */
+  /** Returns 0 only for NULL. */
   public static char hashCell(@Nullable Object cell) {
     if (cell == null) {
       return 0;
     }
-    int hash =
-        cell instanceof String || cell instanceof Long
-            ? cell.hashCode()
-            : cell instanceof LocalDate date
-                ? Long.hashCode(date.toEpochDay())
-                : Values.formatValue(cell).hashCode();
+    int hash = Values.computePortableHash(cell);
     return (char) Math.max(1, (hash * 0x9E3779B9) >>> Character.SIZE);
   }
 

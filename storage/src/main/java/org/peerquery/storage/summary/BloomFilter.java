@@ -3,7 +3,6 @@ package org.peerquery.storage.summary;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -223,13 +222,9 @@ final class BloomFilter {
     }
   }
 
-  /** Another JVM tests the filter, so only hash codes that the JDK specifies are used. */
+  /** Another JVM tests the filter. */
   static int hashValue(Object value) {
-    return switch (value) {
-      case String _, Long _ -> value.hashCode();
-      case LocalDate date -> Long.hashCode(date.toEpochDay());
-      default -> Values.formatValue(value).hashCode();
-    };
+    return Values.computePortableHash(value);
   }
 
   private void addHash(int hash) {
