@@ -2,10 +2,12 @@ package org.peerquery.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.peerquery.TestPorts;
+import org.peerquery.reference.NetworkDirectory;
 
 /** Runs the build that {@code bin/previous-release} prints. See docs/wire-format.md. */
 final class PreviousRelease {
@@ -13,6 +15,12 @@ final class PreviousRelease {
   static final String VARIABLE = "PEERQUERY_PREVIOUS_RELEASE";
 
   private PreviousRelease() {}
+
+  /** Copies that release's own demo, since the current one has settings that it refuses. */
+  static NetworkDirectory createDemoNetwork(Path destination) throws IOException {
+    DemoNetwork.copyWithCatalogs(Path.of(System.getenv(VARIABLE), "examples", "demo"), destination);
+    return NetworkDirectory.scanDirectory(destination);
+  }
 
   /** Runs {@code cluster up} with {@code options}, which are separated by spaces. */
   static void startCluster(TestCluster cluster, String options) throws Exception {

@@ -33,7 +33,7 @@ final class RollingUpgradeTest {
 
   @Test
   void answersStayCompleteAndChangesAreSavedInEveryMix() throws Exception {
-    NetworkDirectory network = DemoNetwork.createNetwork(directory.resolve("network"));
+    NetworkDirectory network = PreviousRelease.createDemoNetwork(directory.resolve("network"));
     Files.writeString(
         network.getPeerConfigFile("prague"), "publish: live\n", StandardOpenOption.APPEND);
     Path stateDirectory = directory.resolve("state");
