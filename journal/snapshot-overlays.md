@@ -33,7 +33,10 @@ A merge writes an overlay's pages and trailer into the base file, syncs it, and 
 | The link count equals the number of users. Otherwise the overlay becomes a copy. | A backup that consists of hard links changes. |
 | Every build scrubs the pages that it wrote, also without a deletion. A file of an earlier revision is copied once. | An overlay deletes a row, and an untouched page keeps a stale copy of it. |
 
-The overlay stays valid during its merge, so a crash or a full disk only repeats that. Two overlays of one deleted snapshot block each other's merge, and keep its rows, until one is deleted too. They arise only from a failed publish.
+The overlay stays valid during its merge, so a crash or a full disk only repeats that.
+
+**A wrong proof.** At first a new overlay copied only the pages in which its predecessor differed from the base file. But a publish can restore a page, which the next overlay then read from the base file, and that blocked the merge of an earlier overlay.
+With a publish every 25 s, 35 of 48 owners kept a deleted snapshot's rows. A new overlay now holds each page that any overlay on its base file would merge. So the oldest can always be merged, also after a failed publish.
 
 Two further writes did not follow the change:
 

@@ -62,18 +62,42 @@ final class OverlayMerger {
     return isIncomplete;
   }
 
+  /**
+   * Returns the pages that a merge into the base file of {@code base} can overwrite. A new overlay
+   * holds them all, so that it never blocks the merge of an earlier one.
+   */
+  BitSet findPagesToMerge(Snapshot base) throws IOException {
+    BitSet pageIndexes = new BitSet();
+    int basePageCount = Math.toIntExact(PageChecksums.countPages(base.getByteCount()));
+    for (Snapshot user : listUsers(base.getBaseFile())) {
+      try (PageFile pages = PageFile.openFile(user.getFile())) {
+        pageIndexes.or(pages.findChangedPages());
+        if (pages.isOverlay() && pages.getPageCount() < basePageCount) {
+          pageIndexes.set(pages.getPageCount(), basePageCount);
+        }
+      }
+    }
+    return pageIndexes;
+  }
+
+  private List<Snapshot> listUsers(Path baseFile) throws IOException {
+    List<Snapshot> users = new ArrayList<>();
+    for (Snapshot snapshot : store.listSnapshots()) {
+      if (Files.exists(snapshot.getFile())
+          && Files.exists(snapshot.getBaseFile())
+          && Files.isSameFile(snapshot.getBaseFile(), baseFile)) {
+        users.add(snapshot);
+      }
+    }
+    return users;
+  }
+
   private void mergeIfPossible(Snapshot snapshot) throws IOException {
     Path baseFile = snapshot.getBaseFile();
-    List<Snapshot> otherUsers = new ArrayList<>();
-    for (Snapshot other : store.listSnapshots()) {
-      if (!other.equals(snapshot)
-          && Files.exists(other.getBaseFile())
-          && Files.isSameFile(other.getBaseFile(), baseFile)) {
-        if (!other.isOverlay()) {
-          return;
-        }
-        otherUsers.add(other);
-      }
+    List<Snapshot> otherUsers = listUsers(baseFile);
+    otherUsers.remove(snapshot);
+    if (!otherUsers.stream().allMatch(Snapshot::isOverlay)) {
+      return;
     }
     try (PageFile pages = PageFile.openFile(snapshot.getFile())) {
       // A backup can consist of hard links, and must not change.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +92,10 @@ final class SnapshotBuilder {
   }
 
   /** Like {@link #buildFile}, but writes only the pages that differ from the base's base file. */
-  void buildOverlay(Path file, long maxByteCount) throws IOException, SQLException {
+  void buildOverlay(Path file, BitSet copiedPages, long maxByteCount)
+      throws IOException, SQLException {
     try (PageFile source = PageFile.openFile(Objects.requireNonNull(base).getFile());
-        OverlayWriter overlay = new OverlayWriter(source, file)) {
+        OverlayWriter overlay = new OverlayWriter(source, copiedPages, file)) {
       try (StoreConnection connection = StoreConnection.openForWriting(file, overlay)) {
         applyDiff(connection, file, maxByteCount);
       }

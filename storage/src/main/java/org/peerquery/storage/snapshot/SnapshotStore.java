@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -204,7 +205,7 @@ public final class SnapshotStore implements AutoCloseable {
           && (base.equals(verifiedBase) || base.verifyFile())
           && beginOverlay(base, diff.getSnapshotId())) {
         try {
-          builder.buildOverlay(file, maxByteCount);
+          builder.buildOverlay(file, findPagesToMerge(base), maxByteCount);
           return addSnapshot(file, diff.getSnapshotId());
         } finally {
           endOverlay();
@@ -254,6 +255,10 @@ public final class SnapshotStore implements AutoCloseable {
     syncFile(directory);
     isBuildingOverlay = true;
     return true;
+  }
+
+  private synchronized BitSet findPagesToMerge(Snapshot base) throws IOException {
+    return merger.findPagesToMerge(base);
   }
 
   private synchronized void endOverlay() throws IOException {

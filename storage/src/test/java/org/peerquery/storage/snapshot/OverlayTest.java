@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,12 +100,39 @@ class OverlayTest {
         openStore();
       }
       checkSnapshots();
-      // Two overlays of one deleted snapshot keep it until one of them is deleted.
-      if (store.listSnapshots().stream().filter(Snapshot::isOverlay).count() < 2) {
+      checkErasure();
+    }
+    assertThat(overlayCount).isGreaterThan(10);
+  }
+
+  @Test
+  void frequentPublishesDoNotDelayTheErasure() throws Exception {
+    List<Snapshot> retained = new ArrayList<>(List.of(first));
+    for (int step = 1; step <= 8; step++) {
+      String sql = "UPDATE letter SET title = 'changed " + step + "' WHERE id = " + 700 * step;
+      retained.add(publishChange(retained.getLast(), sql));
+      if (retained.size() > 3) {
+        long oldestId = retained.removeFirst().getId();
+        store.deleteSnapshot(oldestId);
+        titlesById.remove(oldestId);
+        assertThat(retained).anyMatch(snapshot -> !snapshot.isOverlay());
         checkErasure();
       }
     }
-    assertThat(overlayCount).isGreaterThan(10);
+    checkSnapshots();
+  }
+
+  @Test
+  void laterOverlayWithoutAChangeDoesNotBlockItsMerge() throws Exception {
+    Snapshot uncommitted = publishChange(first, "UPDATE letter SET note = '' WHERE id = 3000");
+    publishChange(
+        first,
+        "UPDATE letter SET note = printf('%.*c', id * 31 % 200, '-') WHERE id = 3000; DELETE FROM letter WHERE id = 9");
+
+    store.deleteSnapshot(first.getId());
+
+    assertThat(uncommitted.isOverlay()).isFalse();
+    checkSnapshots();
   }
 
   @Test

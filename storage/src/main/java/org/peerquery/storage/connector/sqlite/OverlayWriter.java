@@ -21,10 +21,15 @@ public final class OverlayWriter implements PageSource {
   private final RandomAccessFile output;
   private final BitSet pages;
 
-  /** {@code file} must be empty. The caller closes {@code source} after this. */
-  public OverlayWriter(PageFile source, Path file) throws IOException {
+  /**
+   * {@code file} must be empty. The caller closes {@code source} after this.
+   *
+   * @param copiedPages the pages that the overlay holds even if it does not change them
+   */
+  public OverlayWriter(PageFile source, BitSet copiedPages, Path file) throws IOException {
     this.source = source;
     pages = source.findChangedPages();
+    pages.or(copiedPages.get(0, source.getPageCount()));
     // The header has the page count.
     pages.set(0);
     output = new RandomAccessFile(file.toFile(), "rw");
