@@ -643,7 +643,50 @@ coordinators with two cores.
 
 ## The check of release 0.2.0
 
-Commit `64c94497`, with new seeds, each run once. [The guarantees](../docs/guarantees.md#results) have the method and the runs on several machines. Those on one machine were:
+These are all runs of commit `64c94497`, which precedes release 0.2.0 and all fixes since. They ran on AMD EPYC virtual machines whose speed varies. Each had members on SQLite, PostgreSQL and MariaDB, and a timeout of 2 s.
+They found no wrong answer, and lost none of 2,861 mapping changes and 14,143 publishes. On saturated hosts, promise 4 did not always hold. Only 2 of the 14 runs passed without a finding.
+
+| Machines | Members | Seeds | Queries | Complete | Partial | Faults | Wrong answers | Late responses | Queries with a timeout or refusal without a cause | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 16, live and snapshot | 311 to 315 | 189,192 | 164,369 | 16,085 | 381 | 0 | 0 | 8 | 1,817 ms |
+| 1 | 16, live | 321 to 325 | 123,978 | 96,007 | 20,129 | 162 | 0 | 0 | 25 | 1,844 ms |
+| 12 | 12, live and snapshot | 301 | 114,433 | 27,472 | 17,258 | 159 | 0 | 262 | Not checked | 3,232 ms |
+| 12 | 12, live | 303 | 119,082 | 35,823 | 59,561 | 73 | 0 | 30 | Not checked | 2,791 ms |
+| 40 | 40, live and snapshot | 302 | 89,818 | 54,934 | 26,902 | 229 | 0 | 0 | Not checked | 1,876 ms |
+| 40 | 40, live | 304 | 80,517 | 37,307 | 37,407 | 96 | 0, see below | 0 | Not checked | 2,023 ms |
+| Total | | | 717,020 | 415,912 | 177,342 | 1,100 | 0 | 292 | 33 | |
+
+The remaining queries were refused, or went to a peer that was down. The longest wait is that at a peer without a fault.
+
+- **Late responses** all came from coordinators on two cores, within a minute of their start, while at most 3% of the CPU was idle.
+- **Timeouts and refusals without a cause** came while at most 14% of the CPU was idle, nearly all while other peers restarted.
+- **Seed 304.** For 3,929 answers the reference evaluator stopped at its limit of 100 paths, so `verify` reported them, 1,406 also for rows that it had not derived.
+  With a limit of 10,000, the same answers all passed.
+- **Seed 303.** One MariaDB server could not read a table after a power loss, and crashed. Its member stayed unreached with `database_error`, which `audit` reports as a failed recovery.
+- **Seed 323.** One delayed change could not be injected, because all voters were killed meanwhile.
+
+### Method
+
+Each run on one machine had 8 cores. Omit `SNAPSHOTS` for live members only.
+
+```sh
+SEED=311 SNAPSHOTS=1 bench/check-history target/mixed
+```
+
+The others followed the steps for [several hosts](../docs/history-checker.md#several-hosts) for 480 s, after 20 s of unverified queries. Each machine had a peer, its recorder and both
+database servers, on 2 cores; the coordinators among the 40 had 8. A recorder's seed was 100 times the network's, plus the host's index, plus 100,000 for each restart.
+
+| Machines | Relays, coordinators | `record` on each | At a snapshot member also |
+| --- | --- | --- | --- |
+| 12 | 2, 2 | `--queries 20 --writes 1 --edits 0.06 --faults 0.02 --maintenance 0.05 --query-variants 1` | `--publishes 0.3 --snapshot-faults 0.03` |
+| 40 | 4, 4 | `--queries 4 --writes 0.3 --edits 0.012 --faults 0.008 --maintenance 0.02 --query-variants 0.1` | `--publishes 0.1 --snapshot-faults 0.01` |
+
+Their faults include 44 partitions of 6 to 8 s, of which 14 were one-way, and 22 crashes or pauses of database servers. They also include 29 power losses that dropped
+unsynced writes, 12 of them on all machines at once.
+
+### Each run
+
+Each seed was new, and ran once. The runs on one machine were:
 
 | Members | Seed | Queries | Faults | Queries with an event without a cause | Lines that `verify` reported | Longest wait |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -682,3 +725,39 @@ end, and a power loss for about 12 s. That is lenient, since it covers over half
 
 **Open.** Two coordinators with two cores each do not keep up with about 250 of these queries a second while they restart this often. Seed 301 lost all power five times, and half of its queries
 were refused. Refusals with 429 went on for 20 s and more after such a restart.
+
+## An independent check after release 0.2.0
+
+A model that had written none of the code wrote this load and its checker, which are not in this repository. Each run has ten peer processes with five voters, and live and snapshot members on SQLite, PostgreSQL and MariaDB.
+It records queries with a timeout of 2 s, commits, publishes and mapping edits, and checks every response against the five promises. Its faults are kills, pauses, partitions, delayed, lossy and reset links,
+full and old disks, lost files, database crashes, overload, role changes, leaves and switches of `publish`. The runs of each row shared one machine of 32 threads.
+
+| Commit | Seeds and duration | Idle CPU | Queries | Complete | Partial | Faults | Wrong answers | Lost changes | Late responses | Failed runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `5db5f704` | 901 to 907, 13 min; 908 to 910, 7 min | 6% | 112,163 | 75,892 | 25,989 | 486 | 0 | 0 | 3 | 2 of 10 |
+| `ca8d72af`, one fix earlier | 901 to 907, 14 min | 44% | 116,682 | 83,507 | 24,805 | 419 | 0 | 0 | 0 | 1 of 7 |
+
+The remaining queries were refused, or went to a peer that was down. The first row has 23,803 acknowledged mapping changes and 18,153 publishes.
+
+- **The late responses** took 2.28, 3.47 and 3.99 s, with seeds 903 and 905, while other tests saturated the machine. Few other queries ended meanwhile at any peer, so the recorder may have stalled. They were not traced.
+- **Seed 904 of `ca8d72af`** stopped early: after TCP resets, a healthy member stayed unreached. `5db5f704` [fixes that](bugs/lost-first-pong.md).
+- **Needless `partial` answers** fail no run. The first row has 26 without a fault, and 104 entries for a healthy peer during another's fault. The second has 338 and 85.
+
+## How the test network and the faults are built
+
+Every mapping shifts a number, and some filter rows. Half add a copy of the source's rows with their revision, and a quarter write the revision into relayed rows too, so
+that rows reveal the version. Those drop another column, so that no path's rows subsume another's. Snapshot members have, in turn, two chosen mirrors, one named mirror, a refresh every 3 s, and no mirror.
+
+| Fault | Method |
+| --- | --- |
+| Maintenance | For 400 ms, one peer is queried while an atomic change that alters no answer repeats: an update of a code in both tables, `TRUNCATE` and `INSERT`, `DROP` and `CREATE`, a swap of both tables, or a replacement of the SQLite file. |
+| A delayed change | A member restarts behind a proxy on 127.0.0.2, which delivers the first attempt of a change after a later one was acknowledged. The change is then repeated with an outdated `If-Match`. |
+| A cache probe | Before a quarter of the writes to SQLite, the file is replaced. |
+| A role change | Five voters remain. Only the first two peers lose their disks and only the last one leaves, even while it is a voter. |
+| A kill during a publish | `SIGKILL` after up to 600 ms |
+| A full disk at an owner, a mirror or a voter | `prlimit --fsize` with 0 to 20 kB |
+| An empty or stale owner or mirror | Its snapshots, copies and publish log are deleted, or restored from before the last publishes. |
+| A lagging relay, coordinator or mirror | It is paused during the publishes, and asked as soon as it resumes. |
+
+`init --large-results` makes 7% of the queries match 254 to 4,200 rows at one peer, since more than 256 take several requests.
+`RecordedRunTest` records six live peers for 20 s, and five with snapshots for 12 s, from their start. On fewer than 16 cores it only counts the events without a cause.
