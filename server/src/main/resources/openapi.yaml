@@ -597,7 +597,7 @@ components:
             next: {type: array, items: {type: object}, description: The `peer` and `cursor` of each further page.}
             snapshots: {type: object, description: The id of each snapshot member's rows. Pages with different ids must not be mixed.}
             separable: {type: boolean, description: "Whether each row follows from each of its sources alone, so that one member can be read again."}
-            changed_peer: {type: string, description: A live member that may have committed since its last page.}
+            states: {type: object, description: An id for each live member that this page has read. It may have committed if two pages differ in it.}
             order: {type: array, items: {type: object}, description: The `column` index and `descending` of each sort key.}
             offset: {type: integer}
             limit: {type: integer}

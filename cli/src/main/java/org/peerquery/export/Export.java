@@ -62,6 +62,9 @@ public final class Export implements AutoCloseable {
   /** The snapshot from which each member's spooled rows are. */
   private final Map<String, String> snapshots = new HashMap<>();
 
+  /** The state in which each live member was first read. */
+  private final Map<String, String> liveStates = new HashMap<>();
+
   private final Set<String> stalePeers = new TreeSet<>();
   private final Set<String> changedLivePeers = new TreeSet<>();
   private final Map<String, String> failures = new TreeMap<>();
@@ -133,7 +136,12 @@ public final class Export implements AutoCloseable {
   private void startRound(Page first, @Nullable Set<String> peers)
       throws IOException, SQLException {
     for (Set<String> names :
-        List.of(snapshots.keySet(), failures.keySet(), stalePeers, changedLivePeers)) {
+        List.of(
+            snapshots.keySet(),
+            liveStates.keySet(),
+            failures.keySet(),
+            stalePeers,
+            changedLivePeers)) {
       names.removeIf(peer -> peers == null || peers.contains(peer));
     }
     for (Map.Entry<String, JsonNode> entry : first.getExport().path("snapshots").properties()) {
@@ -184,8 +192,14 @@ public final class Export implements AutoCloseable {
     failures.putAll(page.getFailures());
     page.fields().path("warnings").forEach(warning -> warnings.add(warning.asText()));
     summary.set("data_version", page.fields().get("data_version"));
-    if (export.has("changed_peer")) {
-      changedLivePeers.add(export.path("changed_peer").asText());
+    if (page.fields().has("confirmed_at")) {
+      summary.putIfAbsent("confirmed_at", page.fields().get("confirmed_at"));
+    }
+    for (Map.Entry<String, JsonNode> entry : export.path("states").properties()) {
+      String state = entry.getValue().asText();
+      if (!liveStates.computeIfAbsent(entry.getKey(), _ -> state).equals(state)) {
+        changedLivePeers.add(entry.getKey());
+      }
     }
     Set<String> peers = new HashSet<>(snapshots.keySet());
     export.path("snapshots").fieldNames().forEachRemaining(peers::add);
@@ -241,8 +255,10 @@ public final class Export implements AutoCloseable {
   private ObjectNode describeAnswer(long rowCount, boolean isTruncated) {
     ObjectNode answer = Json.MAPPER.createObjectNode();
     answer.put("status", failures.isEmpty() ? "complete" : "partial");
-    for (String name : List.of("version", "data_version", "columns")) {
-      answer.set(name, summary.get(name));
+    for (String name : List.of("version", "data_version", "confirmed_at", "columns")) {
+      if (summary.has(name)) {
+        answer.set(name, summary.get(name));
+      }
     }
     answer.put("row_count", rowCount);
     answer.put("limit_reached", isTruncated || summary.path("limit_reached").asBoolean());

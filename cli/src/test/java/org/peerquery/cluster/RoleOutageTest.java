@@ -15,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.cli.CommandResult;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.storage.SqliteFixture;
 
@@ -44,6 +45,17 @@ class RoleOutageTest {
       assertThat(answer.path("rows").valueStream().map(row -> row.path(0).asText()))
           .containsExactlyInAnyOrder("b", "c", "e");
       assertThat(answer.path("unreached").findValuesAsText("peer")).containsExactly("a", "d");
+      ClusterFile.Peer asker = cluster.getPeer("e");
+      for (String command : List.of("query", "export")) {
+        CommandResult result =
+            CommandResult.runCommand(
+                command,
+                "--url=" + asker.url(),
+                "--token=" + asker.queryToken(),
+                "--max-staleness-ms=600000",
+                SQL);
+        assertThat(result.out() + result.err()).contains(answer.path("confirmed_at").asText());
+      }
       assertThatThrownBy(() -> runQuery(cluster, 1)).hasMessageContaining("voter");
     }
   }

@@ -2,6 +2,7 @@ package org.peerquery.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
 import org.peerquery.model.Json;
 import org.peerquery.reference.CaseFile;
+import org.peerquery.storage.SqliteFixture;
 
 /** Exports in small pages while members publish, commit and fail. CaseNetworkTest has more rows. */
 class ExportTest {
@@ -137,6 +139,23 @@ class ExportTest {
     assertThat(
             exportRows(LETTER_SQL, () -> changeWidths("halle")).answer.path("warnings").toString())
         .contains("[halle] may have committed");
+  }
+
+  /** No letter of bonn has a width, so only the join reads it after the first page. */
+  @Test
+  void warnsOfAJoinedLiveMemberThatCommitsBetweenPages() throws Exception {
+    String sql =
+        "SELECT l.title, l.width, p.is_known FROM letter l JOIN person p ON p.name = l.sender WHERE l.width >= 0";
+    Runnable commit =
+        () ->
+            assertThatNoException()
+                .isThrownBy(
+                    () ->
+                        SqliteFixture.executeSql(
+                            directory.resolve("network/peers/bonn"),
+                            "UPDATE person SET is_known = NOT is_known"));
+    assertThat(exportRows(sql, commit).answer.path("warnings").toString())
+        .contains("[bonn] may have committed");
   }
 
   @Test

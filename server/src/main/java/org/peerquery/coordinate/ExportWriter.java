@@ -31,10 +31,14 @@ record ExportWriter(ExportPage page, Manifests manifests) {
       }
     }
     json.writeEndObject();
-    String changedPeer = page.findChangedPeer();
-    if (changedPeer != null && manifests.findSnapshotManifest(changedPeer) == null) {
-      json.writeStringField("changed_peer", changedPeer);
+    json.writeObjectFieldStart("states");
+    for (String peer : answer.coverage().getPeers()) {
+      Long stateId = page.findStateId(peer);
+      if (stateId != null && manifests.findSnapshotManifest(peer) == null) {
+        json.writeStringField(peer, Long.toHexString(stateId));
+      }
     }
+    json.writeEndObject();
     json.writeArrayFieldStart("order");
     for (SortKey key : query.orderBy()) {
       json.writeStartObject();

@@ -10,23 +10,20 @@ import org.peerquery.wire.PackedValues;
 /**
  * The position of an export in one member's rows for one join of the plan. The client holds it, so
  * any coordinator can continue.
- *
- * @param stateId the member's committed state from which {@code lastRow} was read
  */
-public record ExportCursor(String peer, int joinIndex, int joinCount, long stateId, Row lastRow) {
+public record ExportCursor(String peer, int joinIndex, int joinCount, Row lastRow) {
   public String formatCursor() {
-    return "%s:%d:%d:%d:%s"
+    return "%s:%d:%d:%s"
         .formatted(
             peer,
             joinIndex,
             joinCount,
-            stateId,
             Base64.getUrlEncoder().encodeToString(PackedValues.packRow(lastRow).toByteArray()));
   }
 
   static ExportCursor parseCursor(String text) {
     String[] parts = text.split(":", -1);
-    if (parts.length != 5) {
+    if (parts.length != 4) {
       throw createError();
     }
     try {
@@ -34,8 +31,7 @@ public record ExportCursor(String peer, int joinIndex, int joinCount, long state
           parts[0],
           Integer.parseInt(parts[1]),
           Integer.parseInt(parts[2]),
-          Long.parseLong(parts[3]),
-          PackedValues.unpackRow(ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[4]))));
+          PackedValues.unpackRow(ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[3]))));
     } catch (IllegalArgumentException | PeerQueryException _) {
       throw createError();
     }

@@ -3,6 +3,7 @@ package org.peerquery.execute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class ExportPage {
   private final @Nullable ExportCursor start;
   private final List<ExportCursor> nextCursors = new ArrayList<>();
   private boolean isSeparable;
-  private boolean hasNewState;
+  private Map<String, Long> stateIds = Map.of();
 
   private ExportPage(ExportRequest request) {
     this.request = request;
@@ -63,9 +64,13 @@ public final class ExportPage {
     return isSeparable;
   }
 
-  /** Returns the continued member if it names another state than in its last page, or null. */
-  public @Nullable String findChangedPeer() {
-    return hasNewState && start != null ? start.peer() : null;
+  /** Returns the state in which this page has read {@code peer}, or null if it has not. */
+  public @Nullable Long findStateId(String peer) {
+    return stateIds.get(peer);
+  }
+
+  void setStateIds(Map<String, Long> stateIds) {
+    this.stateIds = stateIds;
   }
 
   boolean readsAllPeers() {
@@ -148,17 +153,10 @@ public final class ExportPage {
                     String peer = subqueries.get(index).peer();
                     SubqueryResult result = results.get(index);
                     if (execution.acceptResult(peer, result, rows) == null
-                        && result.failure() == null) {
-                      hasNewState = start != null && start.stateId() != result.stateId();
-                      if (result.hasMore()) {
-                        nextCursors.add(
-                            new ExportCursor(
-                                peer,
-                                joinIndex,
-                                joins.size(),
-                                result.stateId(),
-                                result.rows().getLast()));
-                      }
+                        && result.failure() == null
+                        && result.hasMore()) {
+                      nextCursors.add(
+                          new ExportCursor(peer, joinIndex, joins.size(), result.rows().getLast()));
                     }
                   }
                 });

@@ -117,6 +117,13 @@ final class ReadLog implements AutoCloseable {
     return isConfirmed;
   }
 
+  /** Returns the state of each peer that the current attempt has read. */
+  Map<String, Long> collectStateIds() {
+    Map<String, Long> stateIds = new HashMap<>();
+    visitReads((_, subquery, result) -> stateIds.put(subquery.peer(), result.stateId()));
+    return stateIds;
+  }
+
   /** Keeps the results of this attempt, except that a peer's repeated reads replace its others. */
   private void prepareAttempt(Execution execution, Map<String, List<Read>> repeated) {
     knownResults.clear();

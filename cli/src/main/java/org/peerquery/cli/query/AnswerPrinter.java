@@ -50,6 +50,12 @@ public final class AnswerPrinter {
     if (answer.path("limit_reached").asBoolean()) {
       out.println("note: LIMIT has cut the answer; more rows match");
     }
+    if (answer.has("confirmed_at")) {
+      out.println(
+          "note: no majority of the voters answered, so changes after "
+              + answer.path("confirmed_at").asText()
+              + " may be missing");
+    }
     printWarnings(answer, out);
   }
 
