@@ -120,8 +120,9 @@ final class PlanSharing {
       wideSearcher.runSearches(deadline.getRemainingMillis() / 4);
     }
     GoalFamily.WideGoal wide = family.findWideGoal(cells, plans);
+    // A repair keeps the goals of most members, which a projection has to find again.
     Projection projection =
-        wide == null || wide.root().equals(root)
+        wide == null || plans.hasPlan(root)
             ? null
             : projectPlan(parts, family, wide, graph, deadline, searches);
     if (projection != null) {
@@ -129,7 +130,6 @@ final class PlanSharing {
       projection
           .search()
           .setGrowthListener(() -> projections.asMap().replace(root, projection, projection));
-      plans.discardPlan(root);
       return projection.result();
     }
     return wide == null
