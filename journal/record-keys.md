@@ -153,3 +153,10 @@ network were complete. The ratio is still missed where it is bold: each further 
 
 The planner and the reference evaluator agreed on 800 random networks in which every query without `UNION` selected a record. Not built: turning
 a condition on the id into a lookup of the key, and reading only the key's columns.
+
+## Edge cases of the clauses
+
+- Under `BY ROW`, a fallback rule that repeats some cells of another rule does not count as writing different cells, since the two are alternatives.
+- If several source tables write one key under `BY ROW`, a table still joins by value if it only refers to the key, writes only its value, extends the record in another table, or has a foreign key to the other.
+- The row of a key that is made from a part of a natural key, such as a fonds, may have a label under clause 3 or `BY VALUE`.
+- In a composite key, one column stands for the source row.

@@ -94,3 +94,10 @@ padded rows. The next `LEFT JOIN` made that column optional, and the goal was dr
 
 `RecursiveCycleCostTest` adds one recursive cycle to a generated network. At 200 peers, eight queries made 326,738 rewritings with
 it and 326,298 without. Their searches took 20.3 s and then 4.8 s with it, and 25.3 s and then 10.7 s without, under a falling load.
+
+## The order of the search
+
+A save searches for 1.2 s: first the shortest cycle through the mapping, then the shortest through a third peer, then all
+mappings among up to ten more peers around them. `network check` searches the same cycles for every mapping, smallest
+first, for a third of its timeout and at most 10 s. It thus also reports the cycles that `cluster up` or an earlier release
+loaded. The evidence is a set of invented rows from which the fourth round makes a row that no earlier round makes.

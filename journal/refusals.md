@@ -75,3 +75,19 @@ Most of those that were read, on seed 1, add only true person rows that nothing 
 | Hard profile, 10 running peers, `PUT` | 0 of 20 | Wall: median 0.6 s; 1.6 s as the first |
 
 These are single runs on a machine with several times more busy threads than cores. On 800 running peers of the hard profile, at 10 queries a second, eleven saves took 0.48 to 0.81 s, and the first, 15 s after a cold start, 2.33 s.
+
+## Sample sizes
+
+The check reads published rows with ordinary subqueries. It can miss a mistake beyond these limits, but refuses nothing without an example:
+
+| Limit | Value |
+| --- | --- |
+| Records of a member | Up to 6 from the first 256 rows of its main table, 1 from each of up to 5 other tables, and 24 variants |
+| Cycles | 5 short ones, from up to 16 of their peers; then all paths among those peers and 12 neighbours, for a fixed number of steps |
+| Pairs of records | Each record with a copy that shares only codes; for each column, the two sampled rows that agree on it and on the fewest others |
+| Combinations of [lookup keys](../docs/mappings.md#how-a-key-joins) in one row | All up to 64; past that, one key varies at a time |
+| Rows searched for duplicates of a key | 20,000; for `split_record`, 2,000 |
+| Time | 6 s for a save, also of several mappings. `network check` tries the short cycles for at most 10 s. A warning says if that was not enough. |
+
+A variant is a stored record with another listed code. A conflict counts as earlier if the graph had it before the save, in the same column of the same record.
+A refusal ranks the mappings by their share of failing short cycles.
