@@ -107,3 +107,18 @@ Seven peer processes, five of them voters, each on a 16 MiB tmpfs that was then 
 
 A wrong guess was that MicroRaft only logs a failed write. A listener that stopped the node made no difference to
 `followerResumesAfterFailedWrite`, since the library treats that failure as fatal, and was removed.
+
+## Further rules of the protocol
+
+- A voter whose role was revoked and granted again confirms nothing with a disk from before that grant.
+- A voter applies a change only once more than half of the voters have stored it, also if their number is even.
+- If a voter takes over 250 ms to send the first MiB of a new version, a peer whose queries wait for it asks a second voter too.
+- A query that names a version needs a majority too, since it lists members that have left as `unreachable`.
+- Other changes overtake the edits of mappings that wait for their check. A retry that changes nothing, or is refused, makes a version that holds only its request id.
+- Each attempt of a change gets a fencing token from the leader, which refuses it after a higher one for the same mapping or member, or after an election. A request that
+  loses its token has precedence for 3 s. The peer uses a token only after it has checked that its client still waits.
+- A publish commits by compare-and-set on the data version of the member's previous one, with a changed layout in the same log entry. A member that leaves keeps a manifest
+  without a snapshot, so that a request from before cannot commit if the name joins again.
+- A publish ends the long polls of its owner, its mirrors and the peers that hold the graph. The network's first one ends all polls.
+- Every 10 s, each voter tells its address to one member that has not polled for 25 s, which repairs a restore from before a move.
+- An idle voter sends one heartbeat a second and the members' last contacts every 10 s. A witness holds up to nine marks of under 1 KiB, and gets two requests a minute from each of those voters.

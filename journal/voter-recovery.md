@@ -134,3 +134,49 @@ ms had given terms 5 and 6 without it. One run each.
 | 300 queries at a peer whose address space has no room for another thread | All complete, despite 602 logged warnings of failed starts; so were the next 300. |
 
 A summary that is rejected for lack of memory and requested again is covered only by `PredictionTest`.
+
+## The quorums in full
+
+In a network of at least ten members and three voters, each voter keeps its **mark** at nine other members, its
+**witnesses**: its term, and the highest term and index that its log has held. No write to its log counts before six
+have synced the mark. At a start it reads six marks, and uses its own log if that reaches them, or else copies one that
+does. Each voter chooses running members, other voters last, and replaces stopped ones within a minute, and those that leave at once. It logs its choice.
+Up to 23 further running members are its **reserves**, which store a mark only if witnesses fail.
+
+| A start, with five voters | Needs | Loses no change despite |
+| --- | --- | --- |
+| With witnesses | Three voters, and six witnesses of each. A voter with twelve or more reserves also needs half of those, a seventh witness or a fourth voter. | Old disks at any number of voters, and at two witnesses of each voter |
+| Without them: under ten members, or six do not answer for 10 s | All five voters, or three running ones with the leader | Two old or empty disks |
+
+- On one machine, queries resume about 6 s after three voters and the other members of a network of 16 start.
+- Without witnesses, four voters cannot tell two old disks among them from a plain restart. They wait for the fifth, or for `peer resume`. So replace a voter
+  that stays down before the next outage. While a fifth voter is being added, a start of four needs that member too.
+- Changes go on without six witnesses while all five voters store the marks instead, or four voters and four witnesses that are no voters.
+  Three voters need a majority of the reserves and four witnesses, or five witnesses if there are under twelve reserves. For those changes, the bound
+  of the last row holds until the witnesses are back or replaced.
+- Under 14 members, some witnesses are voters, and their old disks count as those of witnesses too.
+- Without witnesses, three voters need all three, and a voter also refuses a log that ends before a version or data version that one
+  of up to 32 other members has seen.
+- Reverting a voter's virtual machine together with its memory skips the start. With witnesses, a confirmation therefore needs one voter more than a majority, or else
+  a majority in which each has just read its mark at six witnesses, or at four and half of its reserves. A voter whose log ends before that mark logs an error and recovers.
+- That does not cover a network without witnesses, several voters that are reverted together, or memory that was saved between storing a change and applying it.
+  They and the voters that missed the change can confirm the version before it, except to a member that knows that a majority had it.
+
+### Receipts, with one or two voters
+
+Such disks name no other voter to compare with, and no witnesses. In a network without witnesses, each member therefore stores the newest
+version and data version that it has seen, with their hashes. A query or an acknowledgement waits up to 250 ms for that write.
+
+- With one or two voters, each start needs an answer from another member, and refuses a log that ends before what any that answers has seen.
+- A member confirms no version below its own. If it returns after such a voter has started, its first request makes that voter
+  answer 503 to all members, also if the voter has reused the number meanwhile. Start the voter on its newer disk, or use `peer recover`.
+- A member whose key a voter refuses shows it the signed receipt of its join. That stops the voter too, if it signed the receipt and its disk lacks the join.
+- The voters also hand on one receipt from each current or former voter. Every 10 s, each shows one member that is down its own join receipt, and the receipt that this member signed. That stops a founder whose disk lists no other member.
+- An old disk stays undetected until a member that has seen a later version asks that voter, and is either listed on the disk or has its receipt.
+  Nothing else distinguishes it from a plain restart.
+
+### The fence
+
+`peer recover` has each running member store the new directory and refuse the former voters' marks. It rewrites the log only once too few of them have six uninformed
+witnesses to form a majority. The new voter announces itself to the members that were down, and a former voter that hears of it retires its log.
+The versions jump by 1,048,576, or by a multiple that passes what members can have seen.
