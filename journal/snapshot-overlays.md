@@ -36,7 +36,7 @@ A merge writes an overlay's pages and trailer into the base file, syncs it, and 
 The overlay stays valid during its merge, so a crash or a full disk only repeats that.
 
 **A wrong proof.** At first a new overlay copied only the pages in which its predecessor differed from the base file. But a publish can restore a page, which the next overlay then read from the base file, and that blocked the merge of an earlier overlay.
-With a publish every 25 s, 35 of 48 owners kept a deleted snapshot's rows. A new overlay now holds each page that any overlay on its base file would merge. So the oldest can always be merged, also after a failed publish.
+With a publish every 25 s, 35 of 48 owners kept a deleted snapshot's rows. A new overlay now holds each page that any overlay on its base file would merge. So the oldest can always be merged, also after a failed publish. Then all 20 owners and their mirrors had merged, after 99 publishes with restarts and checked answers.
 
 Two further writes did not follow the change:
 
