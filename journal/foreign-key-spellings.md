@@ -66,3 +66,46 @@ collations that MariaDB compares by conversion. No seed failed: 1,500 on SQLite 
 - A lookup can still add a row. If a case-sensitive table has `Box` and `BOX` and both read as their parent's `Box`, each joins the other's children. The property
   test therefore requires only that no row is missing where lookups meet several collations.
 - Without a change token, as on MySQL, or with a view, each subquery that reads such a key scans its tables.
+
+## The rules in full
+
+A collation can equate different texts: `STA` and `StA`, or `Bär` and `Bar`. PostgreSQL also equates `24 hours` and `1 day`, and `1.0` and `1` in
+`jsonb`, a range, an array or a composite type. A foreign key with such a comparison reads as its parent spells it. That is every text foreign key
+in MariaDB and MySQL. If these two cannot compare the collations of a `references` entry, it links only identical text.
+
+If a column has two parents, is in two foreign keys to one table, or is its own ancestor, all connected columns read a value in one spelling.
+
+| Foreign key | How the peer finds the spelling | Cost |
+| --- | --- | --- |
+| To a unique key. Connected columns also need one collation, and an index that starts with each referenced column (in PostgreSQL, the primary or referenced key). | It looks up each row's parent. | The column's index serves only `=`, `IN` and joins, and only if it has the parent's collation. Under the Unicode collations of MariaDB and MySQL, a search for a value longer than the column scans it. |
+| Any other: to a view, to a column that is not unique, or between two collations of MariaDB or MySQL | The database lists the linked texts that differ, and the peer keeps them in memory. | A scan of the linked tables at each start and publish, and for the first subquery that reads the key after a commit. With a view, or without a [change token](../docs/databases.md#change-tokens), each such subquery scans. For large tables, make the parent unique or set `publish: snapshot`. |
+
+With the second method, the child table is withheld if no spelling joins exactly the linked rows:
+
+- The parent spells a referenced value in two ways, as `StA` and `sta`.
+- Keys under different collations disagree on whether two spellings are one value.
+- The differing spellings exceed an eighth of the heap, at about 400 bytes each.
+
+`status` and the log name the table, an example and the remedy. Queries that need the table list the member as `layout_changed`. It returns some seconds
+after you correct the rows, or with the next publish.
+
+The first method withholds nothing. If `Box` and `BOX` of a case-sensitive table reference one row, both read alike, and so each joins the other's children too.
+
+An unpublished parent gives its spelling only if it is indexed and several published columns reference it. None of them may have a second parent or lose
+its index, and they must be local unless `shared` or `peer_scoped` lists the parent.
+
+### Keys that depend on the rows
+
+A declared primary key ends, until the next restart or schema change, once its rows can read alike:
+
+- An SQLite `DATE` key has values that differ in their time of day.
+- A case-sensitive key has `Box` and `BOX`, which both read as their case-insensitive parent spells them.
+
+The peer scans such a key when it starts, and for each snapshot that it publishes. A subquery scans it only if it reads a key with another time or spelling,
+once after each commit, and gets `layout_changed` if the key has ended.
+
+Two text keys that differ only in Unicode normal form end the key until the next restart. A subquery or a publish looks up each key that it reads and that is
+not in NFC, and a start does so for the first 10,000 rows. That lookup can be a scan for a key that mixes composed and decomposed letters, for more than
+a few hundred rows with a composite key, and in a publish of a table without transactions. Such rows count separately, but their keys are equal in joins.
+
+To spare a large table those scans and lookups, list its key in `primary_keys`. Rows with one published key are then one record.

@@ -53,3 +53,19 @@ At 200 peers and 400 queries/s, the five large peers received 58 to 124 subqueri
 
 A relay keeps summaries in a sixth of its heap, 128 MB by default, which holds about 30 peers with two full filters each.
 A column with more values gets no filter, but the relay still keeps the peer's repeated results.
+
+## Lookups by the size of the file
+
+Median milliseconds for a query of one person's letters, with three joins:
+
+| SQLite file | Letters | No row, warm | 10 rows, warm | No row, cold | 10 rows, cold |
+| --- | --- | --- | --- | --- | --- |
+| 19 MB | 33,000 | 1.3 to 2.1 | 2.0 to 3.2 | 1.8 to 2.5 | 4.3 to 5.3 |
+| 1.9 GB | 1.8 million | 1.4 to 2.2 | 2.2 to 3.5 | 2.1 to 3.0 | 5.9 to 7.2 |
+| 39 GB | 35 million | 1.3 to 2.3 | 2.3 to 3.5 | 2.1 to 3.2 | 6.9 to 8.1 |
+
+The ranges cover three rounds of 300 different persons, asked one at a time through `POST /v1/query` at the file's peer in
+a network of three, on 4 cores of a shared AMD EPYC virtual machine. "Cold" drops the file from the page cache before each
+query. No p99 was above 18 ms. At 39 GB, `ORDER BY ... LIMIT 100` on an indexed column read under 0.5 MB of the file.
+
+The scan of `peer init` took 10 s for an SQLite file of 1.7 GB with 15.6 million rows, and 9 s for a MariaDB table of 2 million rows, on a shared machine.

@@ -51,3 +51,25 @@ An ordered probe asked for 10,000 rows, all of which MariaDB sends. It now reads
 A cancel request now leaves the connection open, and so does PostgreSQL's lock timeout. Two hazards remain from the old abort's job. A late
 request could hit the next statement, so the snapshot's end waits for it. MariaDB ends a killed `SLEEP()` with a value in place of an error, so
 a snapshot in which anything was cancelled is invalid. With a locked table the member opened under 0.1 connections a second.
+
+## Scheduling, retries and locks in detail
+
+At most `connections` subqueries run at once. One connection serves quick subqueries in batches. A subquery that exceeds
+about 10 ms of work (50 ms on a server) starts again on a second connection, and after 250 ms on one of the rest, or after 1 s
+while no other subquery waits. There,
+askers take turns, and a full queue of 256 refuses the asker with the most waiting as `overloaded`. Once a subquery has waited there
+until its deadline, new ones are refused at once while the backlog lasts, unless they have more than 10 s left. Each connection works
+for at most `busy_percent` of the time, averaged over subqueries. A deadline or a cancelled query stops running SQL, except that [read of a column](../docs/databases.md#change-tokens). Cancelling takes a brief further connection. The subquery's own stays
+open, unless the statement still runs a second later.
+
+On a server, the waiting quick subqueries share one transaction, and one statement for each indexed column that they look up.
+
+After each 5 s without a byte, the peer asks on a further connection whether the statement still runs. It gives up 5 s after a negative reply, and after about 40 s if a load balancer
+sends each check to another server. If PostgreSQL has no `timezone` for the role or database, each new connection reads the server's on a brief further one.
+
+For tables without transactions, one statement repeats a subquery's reads. It merges over 256 lookups of one kind in batches. A batch with over 4,096 ranges, or with `LIKE` patterns, becomes a scan,
+which any write to the table invalidates. MariaDB and MySQL report whether a view reads such a table. Behind a proxy that drops their session tracking, every stored view counts as one, as does each view
+of `peer.yaml` that names a stored view, a stored function or another database.
+
+For SQLite, the peer waits up to 100 ms for a program that has just opened the file. After that, or after two overlapping writes, it takes a shared lock for each read. Before Linux 6.13, and on file
+systems other than ext4, XFS, Btrfs and tmpfs, a read without a lock also needs 20 ms without a write. Each use of a filter first checks the file's identity, size, change time and locks, and in WAL mode also the log and the header of its index.
