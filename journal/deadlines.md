@@ -202,3 +202,15 @@ The limits on SQL and on planning held. These did not:
 | One cell of 100 MB | `OutOfMemoryError` at its peer | SQLite's length limit. PostgreSQL and MariaDB have no such guard. |
 | One column selected 512 times | `OutOfMemoryError` at the coordinator | `MemoryAccount` counts the output columns |
 | 16 queries for 2.4 million rows | Later large queries reported every peer as `overloaded`; once `OutOfMemoryError` | A dispatch whose caller had timed out never released its memory. Dispatches also get a quarter of the heap, not half. |
+
+## How a timeout is divided
+
+`timeout_ms` counts from the arrival of the whole request, on Linux including its wait in the socket and for `100 Continue`. From 1,000 up, it also
+includes the upload, and the TLS handshake of a new connection if the request follows that within a second. For sending the response,
+the asking peer reserves an eighth of it, at most 250 ms, and the coordinator 5%, at most 100 ms. If a query has its plan
+with under 400 ms and under a fifth of its timeout left, and a peer then times out, it gets 503 instead of a `partial` answer.
+So does one with under three fifths left if most of its peers, and at least two, time out, and one whose coordinator was paused beyond the deadline.
+If a stalled peer finds pipelined requests in a socket, all but the last count from the start of the stall. The peer knows that start to within 100 ms, or within a second if it
+has had fewer than ten requests a second.
+
+Planning leaves at least 400 ms or half of the coordinator's time. Within the last 400 ms, a round gets all that is left.
