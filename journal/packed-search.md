@@ -54,7 +54,7 @@ With memos that are still filling, queries 361 to 480 of build 2 took 137, 74 an
 | Expand together a node's waiting goals with equal losses and restrictions | 31% fewer visits, 2% more rewritings, 80 ms for 88; no gain at 200 peers | No: within the noise, and paths get longer |
 | The same with equal losses; with all waiting goals | 86 and 95 ms; 10 and 39% more rewritings | No |
 | Prefetch the heads of the shared arrays; and the next goal; a node's whole table | 57, 58 and 67 ms for 54 | No |
-| Skip the step back over a link, by a memo for each feature and pair of rules | Not built. It is 19% of the rewritings, but 7% of them are kept, and the memo needs 20,000 reads: an estimated 15%. | |
+| Skip the step back over a link, by a memo for each feature and pair of rules | Not built. It is 19% of the rewritings, but 7% of them are kept, and the memo needs 20,000 reads: an estimated 15%. | [Later](planning-cost.md), for each factor |
 | Goals in reused arenas | Not built. A search's 3 MB exceed the cache, reused or not. | |
 
 A node has 12 goals over some 30 priorities, so there is little to batch. That was the second wrong guess.

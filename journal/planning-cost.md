@@ -23,8 +23,8 @@ The machine had a load of 70 to 220 on 32 threads, and the same build varied by 
 | 4,001 to 5,000 | 71 | 110 | 0.85 | 1,165 |
 
 - **Most queries search.** The plan cache held about 1,100 plans, and more would not have helped much this early.
-- **The memos reached their budget after 2,500 queries.** The successor's warm-up then took 9% of the process, and the collector about a quarter.
-  Two fifths of the memos were 1.4 million splits of projections, of which a seventh are distinct.
+- **The memos passed 60% of their budget after about 2,500 queries.** The successor's warm-up then took 9% of the process, and the collector and compiler about a quarter.
+  A third of the memos were 1.4 million splits of projections, of which a seventh are distinct.
 - **Memo misses** were 100 CPU-seconds in the first 1,000 queries, and about a fifth of a search afterwards. The compiler took another 30 to 45 s.
 - **On `irregular` the search is a quarter of planning.** Sources, members' goals, witnesses and exclusions are 12 to 16% each.
 
@@ -46,6 +46,21 @@ The bit sets, the repair and the context were measured in one build, each on its
 **Why omitting the step back is sound.** A goal is a join of factors on one anchor row. If both mappings make their anchor from one row, and each factor's results after the round trip are
 subsumed by its own results for the first row, then so is the join, and so is each conversion of it. The verdict belongs to a pair of transitions, so an edit of either discards it.
 A repair follows the omitted edge like any other once the first peer has lost a goal.
+
+## What remains
+
+With these changes and [shared plans](shared-plans.md), queries 1,501 to 2,500 of `hard` took 43 to 51 ms on average and 310 to 470 at the p99, with 150 members' goals each. The wide searches in the background are extra.
+Queries 2,101 to 2,800 of `irregular` took 14 ms, and 104 at the p99. The wide plans' factors took the memos of `hard` back to 750 MB by then, and to 1,260 MB after 8,000 queries of an earlier build. **So 4 GB of heap
+still replaces them.**
+
+On a busy machine, G1 misses its pause goal and stays at a young generation of 128 MB, so it promotes the tables of every running search. Six threads planned `hard` in each of two processes:
+
+| Young generation | Pauses; their mean | Marking cycles | CPU ms a query outside the query threads, queries 1,001 to 2,500 |
+| --- | --- | --- | --- |
+| 128 to 512 MB, the default | 479; 54 ms | 8 | 33 |
+| 1 GB | 97; 118 ms | 3 | 18 |
+
+That trades CPU time for longer pauses, and needs a cluster to decide.
 
 ## Wrong guesses
 
