@@ -47,6 +47,9 @@ The bit sets, the repair and the context were measured in one build, each on its
 subsumed by its own results for the first row, then so is the join, and so is each conversion of it. The verdict belongs to a pair of transitions, so an edit of either discards it.
 A repair follows the omitted edge like any other once the first peer has lost a goal.
 
+Its first version, `cbff8e82`, had a race that lost rows: a verdict that another thread added between two passes counted as "absorbs", whatever it was. `RecordedRunTest` found that in one of eight runs.
+The random networks and the comparisons of answers had passed. `RoundTripTest` failed six times out of six on that code.
+
 ## What remains
 
 With these changes and [shared plans](shared-plans.md), queries 1,501 to 2,500 of `hard` took 43 to 51 ms on average and 310 to 470 at the p99, with 150 members' goals each. The wide searches in the background are extra.

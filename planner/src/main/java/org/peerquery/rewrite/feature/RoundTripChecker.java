@@ -43,12 +43,14 @@ public final class RoundTripChecker {
 
   private boolean testFeatures(RoundTrip trip, FeatureTable table, int[] goal) {
     for (int feature : goal) {
-      if (trip.findVerdict(table.getFactorId(feature)) == null) {
-        boolean absorbs = testFactor(trip, table.getFactor(feature), table.getFactors().getTable());
+      // Another thread can have added the verdict since the first pass.
+      Boolean absorbs = trip.findVerdict(table.getFactorId(feature));
+      if (absorbs == null) {
+        absorbs = testFactor(trip, table.getFactor(feature), table.getFactors().getTable());
         trip.addVerdict(table.getFactorId(feature), absorbs);
-        if (!absorbs) {
-          return false;
-        }
+      }
+      if (!absorbs) {
+        return false;
       }
     }
     return true;
