@@ -69,13 +69,24 @@ Without edits, periods 6 to 10 of `b6fd584a` took 400 to 700 rewritings a query.
 
 Reading wide goals by their ids, and omitting those that differ only in unselected columns, made the last step 15% faster.
 
+## On a cluster
+
+At 800 peers and 400 queries a second, `475d49f8` completed 10, 35, 50, 53, 76, 67, 61 and 75% in periods of 20 s, in one run with other changes. **The rate is not held.**
+After two minutes, searches were 42% of the coordinators' samples, and the last step 26%. Its profile is flat, at about 65 µs for a member with warm memos.
+
+| Option for the last step | Gain | Verdict |
+| --- | --- | --- |
+| Repair a direct plan that exists, in place of a projection | 4 to 10% of the last step, in one run of 20 askers | Built |
+| Keep projected members across edits | Simulated on the stream: 10% fewer last steps with room for 300 plans, and 27% with room for all. Most are a shape's first use at that member. | Not built |
+| Keep the wide goals over each member's stored rows, and project those | At most 40% by the profile, for an estimated 190 CPU-seconds in the first minutes and 2.7 GB | Not built |
+
 ## Checks
 
 With sharing forced on for each root goal, the answers had the rows, status, covered and excluded members of direct plans: 500 queries each of `hard` and `irregular` and 600 of `workloads` at 200 peers, and 200 of `extreme` at 60.
-5,200 random networks and the case files agreed with the reference. `-DsharesPlans=true` forces it in `RandomNetworkTest`.
+5,200 random networks and the case files agreed with the reference. `-DsharesPlans=true` forces it in `RandomNetworkTest`. The four comparisons passed again on the final code, as did 1,000 further random networks.
 
 ## Untried
 
-- Keep the wide goals over each member's stored rows, and project those. That saves the last step's unfolding, for an estimated 2.7 GB at 800 askers.
+- Search the wide goals of the last run again while a new coordinator is idle.
 - Let a filter on codes, or a NULL test of an unselected column, use the wide plan. Those are most of the remaining direct searches.
 - Share plans that reach a network-scoped or broken mapping.
