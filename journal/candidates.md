@@ -43,7 +43,7 @@ The property test found that NFC can merge two adjacent literals, which the firs
 
 ## What the rest needs
 
-None of this is built. At 400 queries a second, 182 fetches of about 1 ms each exceed the machine, so the screen alone cannot reach the goal.
+[The cache](compact-cache.md) has since been rebuilt, and step 5 taken. At 400 queries a second, 182 fetches of about 1 ms each exceed the machine, so the screen alone cannot reach the goal.
 
 1. **Pages narrowed by their sort key.** A summary would hold each member's range or histogram of dates. The coordinator asks the members that can start the page first, and the others only
    below the last key that it has. A page for a frequent word should be a subquery with a limit, not a fetch of up to 1,024 rows.

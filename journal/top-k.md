@@ -47,6 +47,23 @@ queries skip this step: they often have fewer rows than their limit, and would p
 On 200 peers, five of them with 2 GB, on 6 shared cores, that query ended as `timeout` after 5.0 s. It is now complete in
 0.76 and 0.70 s, including the start of the command, and `explain` lists no index.
 
+## Pages from cached records
+
+A coordinator evaluated every cached record of every member for a page: 4,300 for a title word at 800 members. It now keeps the first rows of the members so far, a quarter more than the page needs.
+For a later member it computes only each record's sort value, and evaluates those up to the last kept row. The result names the first value that it has left out, its *cutoff*.
+The merge asks for more only if that value can still enter the page, so a bound that is too tight costs a round and never a row.
+
+Each query of `irregular` ran twice more with a full cache, with and without the bound in alternating order. The figures are means of 2,000 queries, on a loaded machine.
+
+| | Records evaluated | Thread CPU, ms | The same for title words |
+| --- | --- | --- | --- |
+| No bound | 885 | 10.1 to 10.3 | 4,344; 30.6 to 31.6 |
+| Stop after the first row beyond the bound | 632 | 9.2 | 2,820; 24.4 |
+| **Cutoff** | 340 | 7.5 | 1,383; 17.6 |
+
+The second row needed no change to the merge, since that row is an ordinary cursor. But a member whose dates are lost or whose records fail a guard has no such row, and was evaluated in full.
+The rest is flat: about 45 µs for each candidate, mostly waiting for memory. The bound saves no request.
+
 ## Not covered
 
 Rows derived by network-scoped mappings are computed in full. A cross product pages one side and fetches the other in
