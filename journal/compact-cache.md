@@ -20,6 +20,10 @@ Means for one query of `irregular`, over the 2,000 queries before each mark. The
 | ece584dc | 119 | 112 | 106 | 3.8 | Full from 2,000 on |
 | Its keys in an unbounded cache, simulated; without subqueries | 93 | 61 | 48 | | 24 million rows, 1.8 million keys |
 | Rows stored once, wider keys, and word locators | 84 | 49 | 37 | 0.08 | 499 MB |
+| The same with prefixes, at 9bb1534e | 80 | 47 | 35 | 0.08 | 490 MB |
+
+At 9bb1534e a query's thread spent 12 to 14 ms in execution, with a p99 of about 90 ms; ece584dc spent 18 to 25 ms, and 125 to 175. About two fifths of that is the planner's last step.
+The event loop went from 5 or 6 ms to 1.2 ms, and decoding adds 1.0 ms. The goal of 5 ms, and 50 at the p99, is missed.
 
 `hard` needs 18 requests after 6,000 queries, with 46 MB. After 2,000 it held 20 MB, where ece584dc held 185 MB.
 
@@ -36,7 +40,8 @@ Means for one query of `irregular`, over the 2,000 queries before each mark. The
 ## Eviction
 
 Shared rows cannot be freed one by one without reference counts. So a member's entries live in segments of up to 16 MB, and a clock drops the oldest segment and copies its used entries to
-the newest. Caffeine with one `byte[]` for each row was estimated at 940 MB and 14 million objects for the same content, and was not built. 733da22c is the last commit with the Caffeine cache.
+the newest. Caffeine with one `byte[]` for each row was estimated at 940 MB and 14 million objects for the same content, and was not built. With a budget of 400 MB, where the working set has 490, the last 2,000 of 20,000 queries sent 52 requests for 35.
+733da22c is the last commit with the Caffeine cache.
 
 ## What did not pay
 
@@ -44,6 +49,7 @@ the newest. Caffeine with one `byte[]` for each row was estimated at 940 MB and 
 - **A fetch for each column of a concatenation,** where one row has them all, shares more keys but sent 51.4 requests for 48.8.
 - **Widening the fetch itself** was simulated on the trace. Any role gives 9% fewer requests, the surname's word 9%, one word of two 1%, and all with prefixes 20%. Each fetches more rows, overflows sooner
   at a large member, and the first would hide the empty results from which semi-joins are learned. None was built.
+- **Evaluating arrived records in batches,** to wake the query's thread less often, took 85 µs for each candidate against 86, in 32 alternating rounds.
 - **Reading ahead** of the value, or caching the earliest records of each member, converges to a copy of a small database and gains nothing at a large one.
 
 ## The floor
