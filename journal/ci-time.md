@@ -15,5 +15,18 @@ of their own, beside the Java tests. The exclusive tests still run alone: `Recor
 | Java tests, in nine JVMs; beside them the console's take 171 | 499 |
 | Exclusive tests | 286 |
 
-That is 15 minutes, with about 490 more Java tests than before. The aim is missed. `SnapshotRestoreTest` and `AddressCommandTest` took about 340 s each in a run under load, and are the first to split.
-The tests also wait 74 s for the analysis, which they do not need.
+That is 15 minutes, with about 490 more Java tests than before.
+
+## Second change
+
+Two waits preceded the pool of test JVMs. Both now run beside it, each on a copy of the sources.
+
+| The pool waited for | Seconds |
+| --- | --- |
+| The analysis, after the builds had ended | 74, on the idle machine |
+| The profile `transport-fallbacks`, which repeats two classes twice in the module `rpc` | 124, at a load average of 140 |
+
+The whole check has not been timed on the idle machine since.
+
+Splitting the longest classes was rejected. At a load average of 140, the classes that had ended by the time of `SnapshotRestoreTest` (471 s) and `AddressCommandTest` (435 s) already summed to 4,400 s,
+or 490 s for each of nine JVMs, with a quarter of the classes still to run. So the total work bounds the pool, and no single class does. The exclusive tests are the next to shorten, starting with `DocumentationTest`.
