@@ -347,7 +347,7 @@ test("Try again keeps the answer of an edited query dimmed", async (context) => 
   await waitForText(page, "You have changed the query");
 });
 
-test("without voters, Health says that the mappings' states are unknown", async (context) => {
+test("without voters, Health says that the mappings' states are unknown, and a query can use the last ones", async (context) => {
   /** @type {import("../../main/resources/console/health-view.js").NetworkStatus} */
   const { members } = await demo.requestJson("GET", "/v1/network/status");
   const running = members.filter(({ name }) => name !== "vienna");
@@ -363,6 +363,7 @@ test("without voters, Health says that the mappings' states are unknown", async 
     headers: { Authorization: `Bearer ${owner.admin_token}` },
     signal: AbortSignal.timeout(60_000),
   };
+  const { tables } = await demo.requestJson("GET", `/v1/peers/${owner.name}`);
   while (!(await (await fetch(`${owner.url}/v1/status`, options)).text()).includes("wrong years"))
     await setTimeout(100);
   for (const { name, roles } of running) {
@@ -371,4 +372,11 @@ test("without voters, Health says that the mappings' states are unknown", async 
   await followLink(page, "Health");
   await waitForText(page, "wrong years");
   await waitForText(page, "Other members' mappings may be broken or suspended");
+
+  const [{ name: table }] = tables;
+  await page.goto(
+    `${owner.url}/#${new URLSearchParams({ view: "sql", sql: `SELECT * FROM ${table}` })}`,
+  );
+  await findButton(page, "Search with the last known mappings").click();
+  await waitForText(page, /Partial answer.*Changes after .* may be missing/);
 });
