@@ -225,3 +225,45 @@ Planning gets three quarters of the deadline instead of half, and searches half 
 `QueryBudget` holds the cuts of the deadline. Rows, dispatch buffers and large requests had a third, a quarter and in effect
 another third of the heap, and now share 40% in `MemoryPool`. Large queries may fill five sixths of it, so that they cannot fail
 a small query's dispatch. The caches of the planner and the relays keep their own bounds.
+
+## Counting what is answered
+
+The sections above describe `AskerBackoff` and the limit for late reads. Commit `c462eb54` is the last that has them.
+
+With the record cache, a cold network of 800 completed 0 to 8% of 400 queries a second for minutes, and most askers said that no coordinator responded. A network of 100 on 8 shared cores did the same:
+its two coordinators' event loops ran for 0.19 s in each second, and waited for a core for 1.46 s. The causes, which were fixed together:
+
+| Cause | Change |
+| --- | --- |
+| Little's law counted every query that ended. Under overload most end at once, by a refusal or a cancellation, so the limit rose. | Only answers count. |
+| A query that waited for "the last tenth" of its peers did not count. Of 800 results most are screened or cached, so a tenth is more than all its requests, and after 100 ms no query counted. | On saturated cores they count toward a second target of 750 ms. |
+| Nothing bounded the event loop's backlog. Once it missed pings, askers refused everything, and reconnected. | A probe measures its lag every 50 ms. Two lags of over 100 ms halve the limit, down to 4. |
+| An asker failed at once while it suspected all coordinators, as after one garbage collection. | It waits for half of the timeout. |
+| One refusal, for a new shape too, held back all of an asker's queries for 250 ms. That refused 3% of a run with spare cores. | `ClientThrottle` sheds a token's queries only once more than two thirds are refused. |
+| An admitted query had often waited a third of its time, and at two coordinators. | While a queue refuses, its waits are a quarter as long. |
+
+`irregular`, 100 peers, snapshots, cold, on 8 cores that other work shared, at a load average of 85 to 130. Single runs, and the later builds also have a cheaper fetch, so only the end of the 503s is certainly due to admission.
+
+| Build | Complete a second at 400/s, in each 10 s | "None responds" | Then at 1,500/s |
+| --- | --- | --- | --- |
+| `7b580810` | 1, 0, 0, 1, 4, 24 | 15,234 of 24,000 | 18, 0, 1 |
+| The first five changes | 17, 70, 106, 136, 152, 195 | Not among the six commonest failures | 200, 200, 268 |
+| All | 24, 39, 105, 172, 268 | The same | 138, 169 |
+| All, with a saturated target of 250 ms instead of 500 (dropped) | 3, 30, 53, 106, 144 | The same | 117, 177 |
+
+`OverloadBenchmark`, 30 live peers of the simple generator on 3 shared cores, from cold, at a load average of 120 to 180. Each rate ran for 20 s. The cells are complete answers a second in each 10 s.
+
+| Build | 200/s | 600/s | 1,500/s | 4,000/s | Median 429 at 4,000/s |
+| --- | --- | --- | --- | --- | --- |
+| `ece584dc` | 0, 8 | 44, 70 | 100, 113 | 112, 151 | 64, 65 ms |
+| All changes | 1, 45 | 100, 174 | 203, 266 | 208, 200 | 20, 27 ms |
+| The same again | 44, 141 | 154, 153 | 162, 265 | 156, 215 | 29, 16 ms |
+| Without `ClientThrottle` | 20, 95 | 104, 191 | 142, 193 | 72, 241 | 206, 166 ms |
+
+So the throttle stays for its quick refusals; its gain in goodput is within the noise. It costs about 35 refusals in the 10 s after such an overload, where the old build had none. The capacity of this cluster was not
+measured apart from these runs, so they show no collapse, but not the share of the capacity that is kept. The p99 of a refusal is still 0.7 to 1.4 s.
+
+`BulkQueryLimits` stays, since [its gain](client-shares.md#large-queries-that-overload-one-member) was measured and nothing here replaces it. Turns still count queries, not their cost.
+A coordinator still has one event loop, because all state of the transport and of dispatch is confined to it.
+
+The members' and the coordinators' queues now share `FairQueue`. Commit `2be56217` is the last with `AskerQueue` and `ClientQueue`.

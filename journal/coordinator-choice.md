@@ -71,3 +71,23 @@ To force it, 12 peers got 60 queries a second with a timeout of 2 s, and both co
 
 Refusing a new stand-in's answers that have a timeout would have satisfied the checker without answering more, and was not built. The test for a late
 start now follows planning; its effect was not measured alone. One stand-in has less capacity than all peers together, and on separate machines it saves only the repeated planning.
+
+## Restarts and the loss of all coordinators
+
+`/ready` waited for the warm-up only at a sole coordinator, so a rolling restart stopped the second one while the first was cold. It now waits at each. The warm-up runs declined queries on the real dispatcher,
+which also opens connections and fetches records. Derived queries still send nothing, so a coordinator that gets no query has a cold record path. A stopping coordinator finishes its queries.
+
+Above 64 members nobody stood in, since an overload makes coordinators look silent too. A voter now does once its own probes have failed for 4 s. Granting the role to voters instead was rejected:
+it needs the registry, and by the usual target of √n it would make five more coordinators, whose separate caches [cost more than they add](first-engine-runs.md) on one machine. So capacity still grows only with volunteers.
+
+70 peers with snapshots, 30 queries a second, a timeout of 2 s, and one run of each on shared cores. The changes were not measured apart.
+
+| Scenario | `ece584dc` | After |
+| --- | --- | --- |
+| Both coordinators restart in turn: time to `/ready` | 1.3 and 3.8 s | 9.9 and 6.7 s |
+| The same: failed queries, until 20 s later | 193 of 795 | 0 of 1,086 |
+| Both are killed: failures in the first and second 5 s | 100%, 100%, until an operator acts | 96%, 1% |
+
+A member that is granted the role later still takes its first queries cold: 37% failed for 5 s.
+
+With 40 peers, snapshots and two mirrors, a restart in turn of all role holders and six other members failed none of 1,215 queries. After a kill of all 40, the start took 38 s, and all 880 queries of the 30 s from the last `/ready` were complete.

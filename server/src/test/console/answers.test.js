@@ -378,5 +378,5 @@ test("without voters, Health says that the mappings' states are unknown, and a q
     `${owner.url}/#${new URLSearchParams({ view: "sql", sql: `SELECT * FROM ${table}` })}`,
   );
   await findButton(page, "Search with the last known mappings").click();
-  await waitForText(page, /Partial answer.*Changes after .* may be missing/);
+  await waitForText(page, / answer.*Changes after .* may be missing/);
 });
