@@ -20,7 +20,7 @@ with each start, one for the second old disk. It must share one with each check 
 | **Write at four witnesses and a majority of up to 23 reserves** | 1%, 16%, 88% | 1%, 16%, 88% | Chosen |
 
 The odds are computed for two lost voters and independent losses in a large network. So the gain costs something: with half of the members lost, queries stop more often, until the command below.
-Fewer than four witnesses cannot work unaided, since six others may hold a later mark. Spreading witnesses over named sites would improve the odds, and was not built.
+Fewer than four witnesses cannot work unaided, since six others may hold a later mark. [Spreading witnesses over named sites](sites.md) came later.
 
 A write at four witnesses makes a start with exactly six depend on the reserves. That was first built for all sizes, and `RegrantedVoterTest` then failed to start a voter whose three reserves were down.
 With under twelve reserves, a write therefore needs five witnesses, and starts are as before.
@@ -43,6 +43,10 @@ counted as silent. The failure left the log's flush as an exception, on which Mi
 
 `FlushMarker` now repeats the write, with a timeout that doubles up to 8 s. For Raft that is a stalled disk, which was handled already. Only a fence or a later mark still ends the node.
 A voter that stops during the wait leaves its Raft thread blocked: a return would acknowledge the flush, and MicroRaft logs every exception as fatal.
+
+The stress script of this entry then failed once, while three clusters started on the same cores, and passed without them. One voter lacked only two ordinary holders and the two lost voters, which stops a write only if
+those voters are its witnesses. So it had probably kept a group from the time when few members ran, since its retries backed off to a minute. The logs were gone, so that is inferred.
+In its first two minutes, a voter with a poor group now retries every 2 s. The script passed with that; the heavier load was not repeated.
 
 ## Checks
 

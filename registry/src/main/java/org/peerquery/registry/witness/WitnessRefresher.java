@@ -26,12 +26,18 @@ public record WitnessRefresher(
   private static final long MIN_REQUEST_INTERVAL_MILLIS = 10_000;
   private static final long MAX_INTERVAL_MILLIS = 60_000;
 
+  /** Members that start with this voter replace its first, poor choice soon after they run. */
+  private static final long START_PERIOD_MILLIS = 120_000;
+
+  private static final long MAX_START_INTERVAL_MILLIS = 2_000;
+
   @Override
   public void run() {
     long directoryVersion = 0;
     long intervalMillis = 0;
     Deadline nextRefresh = Deadline.afterMillis(0);
     Deadline requestPause = Deadline.afterMillis(0);
+    Deadline startPeriod = Deadline.afterMillis(START_PERIOD_MILLIS);
     boolean hadLeader = false;
     while (!Thread.currentThread().isInterrupted()) {
       boolean knowsLeader = hasLeader.getAsBoolean();
@@ -52,7 +58,9 @@ public record WitnessRefresher(
         intervalMillis =
             refreshWitnesses()
                 ? MAX_INTERVAL_MILLIS
-                : Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+                : Math.min(
+                    2 * intervalMillis,
+                    startPeriod.isExpired() ? MAX_INTERVAL_MILLIS : MAX_START_INTERVAL_MILLIS);
         nextRefresh = Deadline.afterMillis(intervalMillis);
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_INTERVAL_MILLIS));
