@@ -170,4 +170,37 @@ class CycleCheckTest {
     assertThat(MappingChecker.findUnboundedCycles(graph.getGraph(), Set.of("a_to_b", "b_to_a")))
         .isEmpty();
   }
+
+  @Test
+  void acceptsAFiniteCycleOfDateConversions() {
+    assertThat(checkDateCycle(graph)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("only ClosureProof accepts this cycle, and it is limited to 48 columns and 1 s")
+  void acceptsAFiniteCycleOfDateConversionsBetweenWideTables() {
+    String extraColumns =
+        IntStream.range(0, RecursionSearch.MAX_COLUMN_COUNT)
+            .mapToObj(index -> ", extra" + index)
+            .collect(Collectors.joining());
+    assertThat(checkDateCycle(new TestGraph().addPeers("a b c", TABLE + extraColumns))).isEmpty();
+  }
+
+  /** Loads and checks a cycle from ISO text to a period, to {@code dd.mm.yyyy} and back. */
+  private static List<Finding> checkDateCycle(TestGraph graph) {
+    String toDotted = formatReversedDate("CAST(CAST(p AS DATE) AS TEXT)", "{}-{}-{}", "{}.{}.{}");
+    String toIso = formatReversedDate("x", "{}.{}.{}", "{}-{}-{}");
+    graph.loadMapping(formatRules("a", "b", "p = CAST(x AS PERIOD)"));
+    graph.loadMapping(formatRules("b", "c", "x = " + toDotted));
+    graph.loadMapping(formatRules("c", "a", "x = " + toIso));
+    return MappingChecker.findUnboundedCycles(graph.getGraph(), Set.of("c_to_a"));
+  }
+
+  /** Returns SQL that writes the three parts of {@code text} in reverse order. */
+  private static String formatReversedDate(
+      String text, String sourceTemplate, String targetTemplate) {
+    return IntStream.of(3, 2, 1)
+        .mapToObj(part -> "PARSE_TEXT('%s', %s, %d)".formatted(sourceTemplate, text, part))
+        .collect(Collectors.joining(", ", "FORMAT_TEXT('" + targetTemplate + "', ", ")"));
+  }
 }
