@@ -253,7 +253,7 @@ public final class DomainPushdown {
   }
 
   /** Returns the dates of the year with which {@code prefix} begins, or null if it has none. */
-  private static @Nullable Interval findYear(String prefix) {
+  static @Nullable Interval findYear(String prefix) {
     String year = prefix.substring(0, Math.min(prefix.length(), YEAR_LENGTH));
     Object first = Values.parseCanonical(ValueType.DATE, year + "-01-01");
     return first == null

@@ -50,6 +50,9 @@ final class PeriodFunctions {
                 || !domain.patterns().isEmpty()
             ? findOverlappedPeriod(domain)
             : encloseDates(domain);
+    if (overlapped == null && argumentIndex == 0 && call.function() != PeriodFunction.WHOLE_YEAR) {
+      return createDomain(encloseFirstDays(domain));
+    }
     if (overlapped != null && call.getArgumentCount() == 2) {
       overlapped =
           argumentIndex == 0
@@ -98,6 +101,29 @@ final class PeriodFunctions {
         : DatePeriod.createPeriod(
             parseBound(dates.intervals().getFirst().low(), LocalDate.MIN),
             parseBound(dates.intervals().getLast().high(), LocalDate.MAX));
+  }
+
+  /**
+   * Returns a period with the first day of each canonical spelling in {@code spellings}, which sort
+   * by that day. Returns null unless both outer bounds begin with a year.
+   */
+  private static @Nullable DatePeriod encloseFirstDays(Domain spellings) {
+    List<Interval> intervals = spellings.intervals();
+    DatePeriod low = intervals.isEmpty() ? null : parseDayOrYear(intervals.getFirst().low());
+    DatePeriod high = intervals.isEmpty() ? null : parseDayOrYear(intervals.getLast().high());
+    return low == null || high == null ? null : DatePeriod.createPeriod(low.first(), high.last());
+  }
+
+  /** Returns the day that {@code bound} spells, or else the year with which it begins, or null. */
+  private static @Nullable DatePeriod parseDayOrYear(@Nullable Object bound) {
+    if (!(bound instanceof String text)) {
+      return null;
+    }
+    if (Values.parseCanonical(ValueType.DATE, text) instanceof LocalDate day) {
+      return new DatePeriod(day, day);
+    }
+    Interval year = DomainPushdown.findYear(text);
+    return year == null ? null : encloseDates(Domain.ofIntervals(List.of(year)));
   }
 
   private static LocalDate parseBound(@Nullable Object bound, LocalDate openBound) {

@@ -45,6 +45,10 @@ final class TemplateDomains {
     }
     Domain result = Domain.ofIntervals(intervals);
     for (LikePattern pattern : domain.listRequiredLikes()) {
+      String lastPart = partIndex == segments.size() - 2 ? findLastPart(segments, pattern) : null;
+      if (lastPart != null) {
+        result = result.intersectDomain(Domain.ofPoints(List.of(lastPart)));
+      }
       Part part = findPart(segments, partIndex, pattern.getPrefix(), pattern.ignoreCase());
       if (part != null
           && !TemplateComposition.canBeComposed(
@@ -56,6 +60,22 @@ final class TemplateDomains {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns the last of several parts if the end of {@code pattern} fixes it, as {@code %.1790}
+   * does, or null. A text matches its template in one way only, so the last separator is at its
+   * rightmost occurrence.
+   */
+  private static @Nullable String findLastPart(List<String> segments, LikePattern pattern) {
+    String suffix = pattern.listLiterals().getLast();
+    if (segments.size() < 3 || pattern.ignoreCase() || !suffix.endsWith(segments.getLast())) {
+      return null;
+    }
+    String separator = segments.get(segments.size() - 2);
+    int end = suffix.length() - segments.getLast().length();
+    int start = TextSearch.findLastIndex(suffix, separator, end - separator.length());
+    return start < 0 ? null : suffix.substring(start + separator.length(), end);
   }
 
   /** A part of a text, or the start of that part. */

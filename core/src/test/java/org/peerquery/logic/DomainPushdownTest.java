@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
+import org.peerquery.model.ValueFunction.PeriodFunction;
 import org.peerquery.model.ValueType;
 
 class DomainPushdownTest {
@@ -36,10 +38,13 @@ class DomainPushdownTest {
       if (Terms.evaluateTerm(term, values) instanceof String text) {
         String prefix = text.substring(0, random.nextInt(text.length() + 1));
         Domain domain =
-            switch (random.nextInt(4)) {
+            switch (random.nextInt(5)) {
               case 0 -> Domain.ofPoints(List.of(text, drawText(random)));
               case 1 -> Domain.ofIntervals(List.of(Prefixes.toInterval(prefix)));
               case 2 -> createPattern(LikePattern.escapeText(prefix) + "%", false);
+              case 3 ->
+                  createPattern(
+                      "%" + LikePattern.escapeText(text.substring(prefix.length())), false);
               default -> createPattern(LikePattern.escapeText(swapCase(prefix)) + "%", true);
             };
         Domain[] domains = new Domain[1];
@@ -99,6 +104,92 @@ class DomainPushdownTest {
       }
     }
     assertThat(narrowedCount).isGreaterThan(500);
+  }
+
+  @Test
+  void keepsEveryArgumentOfAPeriodFunctionWhoseResultIsInATextRange() {
+    Random random = new Random(4);
+    PeriodFunction[] functions = PeriodFunction.values();
+    int narrowedCount = 0;
+    for (int iteration = 0; iteration < 50_000; iteration++) {
+      Object[] values = {drawPeriod(random), drawPeriod(random)};
+      PeriodFunction function = functions[random.nextInt(functions.length)];
+      Term term =
+          new Term.Call(
+              function,
+              function == PeriodFunction.PERIOD && random.nextBoolean()
+                  ? List.of(COLUMN, new Term.Variable(1))
+                  : List.of(COLUMN));
+      Domain domain =
+          Domain.ofIntervals(
+              List.of(new Interval(drawBound(random), true, drawBound(random), true)));
+      if (Terms.evaluateTerm(term, values) instanceof String text && domain.contains(text)) {
+        Domain[] domains = new Domain[values.length];
+        DomainPushdown.pushDomain(term, domain, domains);
+        narrowedCount += function == PeriodFunction.PERIOD && domains[0] != null ? 1 : 0;
+        for (int index = 0; index < values.length; index++) {
+          assertThat(domains[index] == null || domains[index].contains(values[index]))
+              .as("%s in %s for %s", term, domain, values[index])
+              .isTrue();
+        }
+      }
+    }
+    assertThat(narrowedCount).isGreaterThan(500);
+  }
+
+  private static String drawDate(Random random) {
+    int year = random.nextInt(10) == 0 ? 179 : 1789 + random.nextInt(3);
+    return LocalDate.of(year, 1 + 11 * random.nextInt(2), 1 + 15 * random.nextInt(3)).toString();
+  }
+
+  private static String drawPeriod(Random random) {
+    String date = drawDate(random);
+    return switch (random.nextInt(6)) {
+      case 0 -> date.substring(0, 4);
+      case 1 -> date.substring(0, 7);
+      case 2 -> date + "/" + drawDate(random);
+      case 3 -> random.nextBoolean() ? "../" + date : date + "/..";
+      default -> date;
+    };
+  }
+
+  private static String drawBound(Random random) {
+    String period = drawPeriod(random);
+    return random.nextBoolean() ? period : period.substring(0, random.nextInt(period.length()));
+  }
+
+  @Test
+  void passesADateRangeToTheStartOfAPeriod() {
+    LocalDate first = LocalDate.of(1790, 3, 1);
+    LocalDate last = LocalDate.of(1794, 6, 30);
+    Term period = new Term.Call(PeriodFunction.PERIOD, List.of(COLUMN, new Term.Variable(1)));
+    Domain[] domains = new Domain[2];
+    DomainPushdown.pushDomain(
+        new Term.Call(new ValueFunction.Cast(ValueType.TEXT, ValueType.DATE), List.of(period)),
+        Domain.ofIntervals(List.of(new Interval(first, true, last, true))),
+        domains);
+
+    assertThat(domains[0].findRequiredPeriod()).isEqualTo(new DatePeriod(first, last));
+  }
+
+  @Test
+  void passesTheYearSuffixOfADottedDateToItsPeriod() {
+    Term period = new Term.Call(PeriodFunction.PERIOD, List.of(COLUMN));
+    List<Term> parts =
+        IntStream.of(2, 1, 0)
+            .<Term>mapToObj(
+                index ->
+                    new Term.Call(
+                        new ValueFunction.ParseText(List.of("", "-", "-", ""), index),
+                        List.of(period)))
+            .toList();
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(
+        new Term.Call(new ValueFunction.FormatText(List.of("", ".", ".", "")), parts),
+        createPattern("%.1790", false),
+        domains);
+
+    assertThat(domains[0].findRequiredPeriod()).isEqualTo(DatePeriod.parsePeriod("1790"));
   }
 
   @Test
