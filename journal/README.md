@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options that were tried with their measurements, and the choice. An entry describes the code of its time.
-[bugs/](bugs) has a write-up of each fixed bug, or family of bugs.
+[bugs/](bugs) has a write-up of each bug, or family of bugs. Those that are open say so.
 
 ## Meaning of queries and mappings
 
@@ -23,6 +23,9 @@ Each file records one design decision: the problem, the options that were tried 
 - [The reference evaluator and the random network test](reference-evaluator.md)
 - [More spellings of periods](period-spellings.md)
 - [Rows keep passing through a changed layout](retained-layouts.md)
+- [SEARCH and the search box](search.md)
+- [Hierarchies](hierarchies.md)
+- [Drafts from meanings](draft-meanings.md)
 
 ## Planning
 
@@ -38,6 +41,8 @@ Each file records one design decision: the problem, the options that were tried 
 - [A search on packed memos, with a lazy last step](packed-search.md)
 - [Fewer goals, fewer unfoldings, and the memo budget](fewer-goals.md)
 - [Letting the located records decide the tests](data-first-search.md)
+- [The cost of planning on a real stream](planning-cost.md)
+- [Plans projected from one wide plan of each asker](shared-plans.md)
 
 ## Execution
 
@@ -61,6 +66,10 @@ Each file records one design decision: the problem, the options that were tried 
 - [Failure detection](failure-detection.md)
 - [The fixed cost of a query](query-overhead.md)
 - [Why so many members get a fetch](candidates.md)
+- [The cost of a record fetch at a member](member-fetch.md)
+- [A record cache that holds the working set](compact-cache.md)
+- [Fetching a value once for two coordinators](record-sharing.md)
+- [Records and filters that outlast a commit](live-commits.md)
 
 ## Coordinators and clients
 
@@ -74,6 +83,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [The PostgreSQL protocol](postgres-protocol.md)
 - [The web console](console.md)
 - [Types in queries on the system catalogs](catalog-types.md)
+- [Export](export.md)
 
 ## Databases and snapshots
 
@@ -90,6 +100,9 @@ Each file records one design decision: the problem, the options that were tried 
 - [When a view is still the accepted one](view-acceptance.md)
 - [Importing CSV files without guessing](csv-import.md)
 - [Spellings of foreign keys that no lookup settles](foreign-key-spellings.md)
+- [Importing standard formats](standard-formats.md)
+- [Publishes that follow the change](snapshot-overlays.md)
+- [Word search in a live SQLite database](live-words.md)
 
 ## Registry and transport
 
@@ -104,6 +117,9 @@ Each file records one design decision: the problem, the options that were tried 
 - [One minimum release for the network](minimum-release.md)
 - [A running majority survives the loss of a site](site-loss.md)
 - [Revocations of personal tokens are log entries](token-revocations.md)
+- [Spreading roles and copies over sites](sites.md)
+- [Reads without a majority of the voters](stale-reads.md)
+- [Edits do not block other changes](change-queue.md)
 
 ## Measurements and tests
 
@@ -122,6 +138,8 @@ Each file records one design decision: the problem, the options that were tried 
 - [Benchmarks on networks without an oracle](query-file-benchmark.md)
 - [The first runs of the new engine on a cluster](first-engine-runs.md)
 - [Runs of release 0.2.0 and its fixes](runs-of-0.2.0.md)
+- [The runs at 800 peers after the first engine runs](second-engine-runs.md)
+- [The first run on a fourth network](fourth-network.md)
 
 ## Project
 
