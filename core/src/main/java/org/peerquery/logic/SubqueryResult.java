@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 
@@ -28,8 +29,7 @@ public record SubqueryResult(
   public static final SubqueryResult EMPTY = new SubqueryResult(List.of(), false, null);
 
   /** The limit on one result, of which sending makes several copies. */
-  public static final int MAX_ENCODED_BYTES =
-      (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
+  public static final int MAX_ENCODED_BYTES = (int) MemoryBudget.ENCODED_RESULT.getBytes();
 
   public SubqueryResult(
       List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId) {

@@ -23,8 +23,7 @@ public final class EvaluationMeter {
   /** The work that may pass a deadline, or that one evaluation without a deadline may take. */
   private static final long MAX_UNTIMED_STEPS = 1 << 28;
 
-  private static final long MAX_TOTAL_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 6, 256 << 20);
+  private static final long MAX_TOTAL_BYTES = MemoryBudget.EXPRESSIONS.getBytes();
 
   /** Exempt from the shared limit, so that a large evaluation cannot fail a small one. */
   private static final long EXEMPT_BYTES = 1 << 20;

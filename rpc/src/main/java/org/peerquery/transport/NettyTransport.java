@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Identity;
 
@@ -28,8 +29,7 @@ import org.peerquery.security.Identity;
  */
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final long REPLY_BUDGET_BYTES = 32 << 20;
-  private static final long SLOW_REPLY_BUDGET_BYTES =
-      Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long SLOW_REPLY_BUDGET_BYTES = MemoryBudget.SLOW_REPLIES.getBytes();
 
   private final TransportContext context;
   private final Connector connector;

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.reference.OriginChase;
 
@@ -19,8 +20,8 @@ import org.peerquery.reference.OriginChase;
  */
 public final class ChaseCache {
 
-  /** The most rows of one chase, and of all cached ones: about a tenth of the heap for each. */
-  private static final int MAX_ROW_COUNT = (int) (Runtime.getRuntime().maxMemory() / 2_000);
+  /** The most rows of one chase, and of all cached ones: a row takes about 200 bytes. */
+  private static final int MAX_ROW_COUNT = (int) (MemoryBudget.CHASE.getBytes() / 200);
 
   /** The rows of one chase, for each that a table of an origin may have. */
   private static final int GROWTH_FACTOR = 100;

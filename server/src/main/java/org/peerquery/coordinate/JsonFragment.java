@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.Exclusion;
 import org.peerquery.transport.Transport;
@@ -23,8 +24,7 @@ interface JsonFragment {
       new JsonFactoryBuilder().disable(StreamWriteFeature.AUTO_CLOSE_CONTENT).build();
 
   /** Leaves room for the coverage in one message, and for the buffer's copies on the heap. */
-  long MAX_BYTES =
-      Math.min(Transport.MAX_PAYLOAD_BYTES * 7L / 8, Runtime.getRuntime().maxMemory() / 8);
+  long MAX_BYTES = Math.min(Transport.MAX_PAYLOAD_BYTES * 7L / 8, MemoryBudget.ANSWER.getBytes());
 
   void writeTo(JsonGenerator json) throws IOException;
 

@@ -16,6 +16,7 @@ import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
@@ -127,7 +128,8 @@ final class QueryPipeline {
                     view,
                     client,
                     probe,
-                    new Planner().planQuery(subgraph, peer, probe, deadline),
+                    new Planner(MemoryBudget.TEMPORARY_PLANNER.getBytes())
+                        .planQuery(subgraph, peer, probe, deadline),
                     null,
                     deadline,
                     permit);

@@ -12,6 +12,7 @@ import org.peerquery.coordinate.coverage.CoverageReference;
 import org.peerquery.coordinate.coverage.CoverageWriter;
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.ServiceProto;
 
@@ -21,8 +22,7 @@ public final class ResponseWriter implements AutoCloseable {
   private static final int MAX_INLINE_BYTES = 4 << 20;
   private static final int MAX_INLINE_GZIP_BYTES = 256 << 10;
 
-  private static final long MAX_COVERAGE_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long MAX_COVERAGE_BYTES = MemoryBudget.COVERAGE.getBytes();
 
   private final WorkerPool workers = new WorkerPool();
   private volatile NameTable latestNames = NameTable.EMPTY;

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import java.util.function.BooleanSupplier;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -13,10 +14,6 @@ public final class Dispatchers {
   static final MessageType RELAY = new MessageType(7, "relay", true);
   static final MessageType SUMMARY = new MessageType(5, "summary", true);
   static final MessageType SHARED_RECORDS = new MessageType(8, "shared_records", true);
-
-  private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
-
-  private static final long RECORD_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
   private Dispatchers() {}
 
@@ -49,10 +46,14 @@ public final class Dispatchers {
     GroupDirectory groups = new GroupDirectory(transport, addressBook, mode);
     TargetRouter router = new TargetRouter(transport, relay, groups::getGroups);
     DispatchCounters counters = new DispatchCounters();
-    RecordCache records = new RecordCache(addressBook, RECORD_BUDGET_BYTES);
+    RecordCache records = new RecordCache(addressBook, MemoryBudget.RECORDS.getBytes());
     SummaryStore summaries =
         new SummaryStore(
-            transport, router, records, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
+            transport,
+            router,
+            records,
+            new MemoryPool(MemoryBudget.SUMMARIES.getBytes()),
+            counters);
     groups.startWatching(summaries);
     addressBook.addChangeListener(records::updateMembers);
     RecordSharing sharing = new RecordSharing(transport, addressBook, records, counters);

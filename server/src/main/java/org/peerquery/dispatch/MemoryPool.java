@@ -1,11 +1,12 @@
 package org.peerquery.dispatch;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.peerquery.model.MemoryBudget;
 
 /** A bound on the heap that its users hold together. Thread-safe. */
 public final class MemoryPool {
   /** Holds the large requests, dispatch buffers and rows of all queries in this process. */
-  public static final MemoryPool SHARED = new MemoryPool(Runtime.getRuntime().maxMemory() / 5 * 2);
+  public static final MemoryPool SHARED = new MemoryPool(MemoryBudget.QUERIES.getBytes());
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();

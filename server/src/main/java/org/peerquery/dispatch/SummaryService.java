@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
@@ -27,7 +28,7 @@ import org.peerquery.wire.Messages;
  */
 final class SummaryService implements RequestHandler {
   static final long TIMEOUT_MILLIS = 10_000;
-  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long CACHE_BYTES = MemoryBudget.ENCODED_SUMMARIES.getBytes();
   private static final Duration CACHE_DURATION = Duration.ofMinutes(1);
 
   private final Transport transport;

@@ -27,6 +27,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
@@ -39,7 +40,7 @@ import org.peerquery.registry.ManifestRegistry;
  */
 public final class DispatchedRows implements RowSource {
   private static final long READ_TIMEOUT_MILLIS = 2_000;
-  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MAX_RETAINED_BYTES = MemoryBudget.SAMPLED_ROWS.getBytes();
   private static final int CELL_BYTES = 32;
 
   private record RetainedRequest(

@@ -28,6 +28,7 @@ import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Rule;
@@ -163,7 +164,8 @@ record RuleSample(List<Map<Integer, Row>> matches, @Nullable UnreachedReason fai
             List.of(),
             OptionalLong.empty(),
             0);
-    return new Planner().planQuery(graph, SAMPLE_PEER, query, deadline);
+    return new Planner(MemoryBudget.TEMPORARY_PLANNER.getBytes())
+        .planQuery(graph, SAMPLE_PEER, query, deadline);
   }
 
   private static Row projectRow(JoinPlan join, Row row) {

@@ -15,13 +15,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.admission.ClientQuota;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.Backend;
 import org.peerquery.transport.EventLoops;
 
 /** Serves read-only queries in version 3.0 of PostgreSQL's frontend/backend protocol. */
 public final class PostgresServer implements AutoCloseable {
-  private static final long MAX_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_MEMORY_BYTES = MemoryBudget.POSTGRES_CONNECTIONS.getBytes();
   private static final long DRAIN_TIMEOUT_SECONDS = 6;
 
   private final Backend backend;

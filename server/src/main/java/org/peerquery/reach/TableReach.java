@@ -11,6 +11,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Query;
 import org.peerquery.model.Select;
 import org.peerquery.rewrite.Planner;
@@ -18,9 +19,6 @@ import org.peerquery.rewrite.Planner;
 /** The reach of the query for all values in {@code table}. */
 public record TableReach(String table, @JsonUnwrapped Reach reach) {
   private static final long TIMEOUT_MILLIS = 20_000;
-
-  /** The planner of the queries needs most of the heap's budget. */
-  private static final int HEAP_DIVISOR = 8;
 
   /**
    * Plans each table of {@code peer} that is no code table. After {@link #TIMEOUT_MILLIS}, or half
@@ -32,7 +30,7 @@ public record TableReach(String table, @JsonUnwrapped Reach reach) {
     Deadline planDeadline =
         deadline.shortenBy(Math.max(remainingMillis - TIMEOUT_MILLIS, remainingMillis / 2));
     // The planner of the queries must not take an unsaved graph for the current version.
-    Planner planner = new Planner(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    Planner planner = new Planner(MemoryBudget.TEMPORARY_PLANNER.getBytes());
     planner.prepareGraph(graph);
     int[] tableIndexes =
         IntStream.range(0, layout.tables().size())

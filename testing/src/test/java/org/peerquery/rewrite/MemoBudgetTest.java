@@ -11,14 +11,15 @@ import org.peerquery.generate.Workload;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Query;
 import org.peerquery.sql.QueryParser;
 
 final class MemoBudgetTest {
-  private static final long HEAP_BYTES = 8 << 20;
+  private static final long HEAP_BYTES = 14 << 20;
 
-  /** The memos in use get three quarters of 40% of the heap. */
-  private static final long MAX_MEMO_BYTES = HEAP_BYTES * 3 / 10;
+  /** The memos in use get three quarters of their share. */
+  private static final long MAX_MEMO_BYTES = MemoryBudget.MEMOS.computeBytes(HEAP_BYTES) * 3 / 4;
 
   private static final int MAX_QUERY_COUNT = 2_000;
 

@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.peerquery.coordinate.admission.ClientQuota;
+import org.peerquery.model.MemoryBudget;
 
 /** The state that the connections of one server share, for its limits and metrics. Thread-safe. */
 public final class HttpCounters {
@@ -32,18 +33,21 @@ public final class HttpCounters {
           .build();
 
   public HttpCounters() {
-    this(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory());
+    this(MAX_CONNECTIONS, MemoryBudget.HEAP_BYTES);
   }
 
   HttpCounters(int maxConnections, long heapBytes) {
     connections = new ConnectionTable(maxConnections);
     long maxClientBytes =
-        Math.clamp(heapBytes / 16, AuthorizedRequest.MAX_BODY_BYTES + (1 << 20), 32 << 20);
+        Math.max(
+            MemoryBudget.HTTP_CLIENT.computeBytes(heapBytes),
+            AuthorizedRequest.MAX_BODY_BYTES + (1 << 20));
     long capacityBytes = maxClientBytes * 4 / 3;
     bodyBytes = new ClientQuota(capacityBytes, MAX_SMALL_BYTES);
     smallResponseBytes = new ClientQuota(capacityBytes, MAX_SMALL_BYTES);
     largeAnonymousResponseBytes = new ClientQuota(capacityBytes, 0);
-    largeResponseBytes = new ClientQuota(heapBytes / 4, 0);
+    largeResponseBytes =
+        new ClientQuota(MemoryBudget.LARGE_HTTP_RESPONSES.computeBytes(heapBytes), 0);
   }
 
   /**

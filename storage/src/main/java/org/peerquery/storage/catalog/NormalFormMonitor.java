@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.TextNormalizer;
 import org.peerquery.model.Values;
 import org.peerquery.storage.connector.Cursor;
@@ -37,7 +38,7 @@ public final class NormalFormMonitor {
   }
 
   private static final int SAMPLE_ROW_COUNT = 10_000;
-  private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MAX_PENDING_BYTES = MemoryBudget.NORMAL_FORM_SAMPLES.getBytes();
   private static final int BYTES_PER_CELL = 100;
   private static final int MAX_RANGE_COUNT = 1024;
   private static final int MAX_FILTERED_LOOKUP_COUNT = 64;

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.storage.connector.SqlReader;
 import org.peerquery.storage.connector.ValueLimit;
 
@@ -28,8 +29,8 @@ import org.peerquery.storage.connector.ValueLimit;
  * @param members in the order in which they give a class its spelling
  */
 public record SpellingResolver(List<Member> members, List<Link> links) {
-  /** A text takes about 400 bytes while it is resolved, and all may take an eighth of the heap. */
-  private static final long MAX_TEXT_COUNT = Runtime.getRuntime().maxMemory() / 8 / 400;
+  /** A text takes about 400 bytes while it is resolved. */
+  private static final long MAX_TEXT_COUNT = MemoryBudget.SPELLINGS.getBytes() / 400;
 
   /**
    * A column that a {@link Link} connects.

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Cursor;
@@ -19,7 +20,7 @@ public final class TableScan {
   private static final long WRITER_CHECK_MILLIS = 10;
 
   /** Bounds the heap that the texts of one row take, each of which may have the largest size. */
-  private static final long MAX_ROW_LENGTH = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_ROW_LENGTH = MemoryBudget.STORED_ROW.getBytes();
 
   /** How many rows a scan read, and whether those were all. */
   public record Progress(long rowCount, boolean complete) {}

@@ -2,6 +2,7 @@ package org.peerquery.storage.connector;
 
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredValues;
@@ -15,8 +16,7 @@ import org.peerquery.storage.catalog.StoredValues;
  * an error too.
  */
 public final class ValueLimit {
-  public static final int MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 64 << 20);
+  public static final int MAX_BYTES = (int) MemoryBudget.STORED_VALUE.getBytes();
 
   private static final char NULL_TAG = '-';
   private static final char VALUE_TAG = '=';

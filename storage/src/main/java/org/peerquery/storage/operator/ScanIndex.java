@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Row;
 
 /**
@@ -15,7 +16,7 @@ import org.peerquery.model.Row;
  * codes.
  */
 final class ScanIndex {
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_BYTES = MemoryBudget.SCAN_INDEX.getBytes();
 
   private final int column;
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -28,8 +29,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
  * need. Thread-safe.
  */
 public final class WordDictionaries {
-  private static final long MAX_TOTAL_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 5, 16 << 20, 1 << 30);
+  private static final long MAX_TOTAL_BYTES = MemoryBudget.WORD_DICTIONARIES.getBytes();
   private static final long MAX_DICTIONARY_BYTES = MAX_TOTAL_BYTES / 2;
 
   /** A read that each search's deadline cuts short would be repeated without end. */

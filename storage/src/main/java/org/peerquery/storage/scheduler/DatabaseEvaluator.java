@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
@@ -71,9 +72,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   }
 
   private static long computeMemoryLimit(Catalog catalog) {
-    return Runtime.getRuntime().maxMemory()
-        / 2
-        / (catalog.getConfig().loadLimit().connections() + 1);
+    return MemoryBudget.EVALUATION.getBytes() / (catalog.getConfig().loadLimit().connections() + 1);
   }
 
   private DatabaseEvaluator(

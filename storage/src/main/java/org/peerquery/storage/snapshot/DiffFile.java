@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.wire.LayoutCodec;
@@ -19,7 +20,7 @@ public final class DiffFile implements AutoCloseable {
   public static final long NO_BASE = 0;
 
   /** A chunk has at least one whole row. */
-  private static final long MAX_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_MESSAGE_BYTES = MemoryBudget.STORED_ROW.getBytes();
 
   private final RandomAccessFile file;
   private final SnapshotProto.DiffFooter footer;

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MemoryBudget;
 
 /**
  * A set of row hashes, each with a mark, in a table with linear probing. A large table is outside
@@ -21,8 +22,7 @@ final class RowHashSet implements AutoCloseable {
   private static final long MAX_HEAP_SLOTS = 1 << 16;
 
   /** The kernel writes a mapped file to the disk, but can also evict it. */
-  private static final long MAX_NATIVE_BYTES =
-      Math.min(512 << 20, Runtime.getRuntime().maxMemory());
+  private static final long MAX_NATIVE_BYTES = MemoryBudget.ROW_HASHES.getBytes();
 
   private static final int SEGMENT_SHIFT = 26;
   private static final long SEGMENT_SLOTS = 1L << SEGMENT_SHIFT;

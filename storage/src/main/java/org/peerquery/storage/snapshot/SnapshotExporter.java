@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
@@ -38,7 +39,7 @@ final class SnapshotExporter {
    * size.
    */
   private static final long MAX_ROW_BYTES =
-      Math.max(ValueLimit.MAX_BYTES, Runtime.getRuntime().maxMemory() / 12);
+      Math.max(ValueLimit.MAX_BYTES, MemoryBudget.EXPORTED_ROW.getBytes());
 
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
   private static final int MAX_ATTEMPTS_WITHOUT_COPY = 3;

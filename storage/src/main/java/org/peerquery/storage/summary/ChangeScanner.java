@@ -12,6 +12,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.record.TableChanges;
 import org.peerquery.storage.catalog.Catalog;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * records that the rows do not affect. See journal/live-commits.md. Used by one thread at a time.
  */
 final class ChangeScanner {
-  private static final long MAX_DIGEST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_DIGEST_BYTES = MemoryBudget.ROW_DIGESTS.getBytes();
 
   /** The member has no summary during a scan, so a longer one would cost more than it saves. */
   private static final long MAX_SCAN_WORK_NANOS = TimeUnit.SECONDS.toNanos(3);
