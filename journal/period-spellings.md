@@ -10,7 +10,8 @@ edition, or the integer 950. The [first design](periods.md) accepted only spelli
 | Question | Choice | Reason |
 | --- | --- | --- |
 | Margin of `~`, `?`, `um` | None | EDTF defines none, and any number would be invented. |
-| `1921-23` | Autumn, as in EDTF | So `1885-92` stays unread: short ranges would work for only some years. |
+| `1921-22`, `1885-92` | The range of years | It was first summer 1921, as in EDTF, and `OVERLAPS(x, '1922')` missed it without a count in `unread_periods`. The range contains the season, so it misses nothing under either reading. The price: a real season in the first 24 years of a century is also found for later years. No release read seasons, so revision 5 covers the change. |
+| `1905-06` | June | It is the canonical spelling of that month. |
 | `1800s` | The decade | One rule for all decades; `18XX` is the century. |
 | Years below 100 | Only alone | `6/1793` and `85-06-12` would be misread. A cast of an integer needs the lone form. |
 | Years outside 1 to 9999 | An open bound, or unread | Canonical spellings must sort by their first day, and dates have that range. |

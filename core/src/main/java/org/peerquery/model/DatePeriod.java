@@ -27,7 +27,8 @@ public record DatePeriod(LocalDate first, LocalDate last) {
   private static final int YEAR_LENGTH = "YYYY".length();
   private static final int MONTH_LENGTH = "YYYY-MM".length();
   private static final Pattern ISO_SPELLING =
-      Pattern.compile("%1$s(/%1$s)?".formatted("((?!0000)\\d{4}(-[01]\\d(-\\d\\d)?)?|\\.\\.)?"));
+      Pattern.compile(
+          "%1$s(/%1$s)?".formatted("((?!0000)\\d{4}(-(0\\d|1[0-2])(-\\d\\d)?)?|\\.\\.)?"));
 
   /** Returns null if {@code first} is after {@code last}, or if both are open. */
   public static @Nullable DatePeriod createPeriod(LocalDate first, LocalDate last) {

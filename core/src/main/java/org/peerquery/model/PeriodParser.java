@@ -26,14 +26,19 @@ final class PeriodParser {
 
   private static final Pattern TIMESTAMP =
       Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)" + DatePeriod.TIME_SUFFIX);
+  private static final String APPROXIMATION_PREFIX = "(?:(?:um|circa|ca|c) |ca?\\. ?)?";
   private static final Pattern DATE =
       Pattern.compile(
-          "(?:(?:um|circa|ca|c) |ca?\\. ?)?"
+          APPROXIMATION_PREFIX
               + "(?:(?<year>\\d{4}|[1-9]\\d\\d)(?:-(?<month>\\d\\d|XX)(?:-(?<day>\\d\\d|XX))?)?"
               + "|(?<masked>\\d{3}X|\\d\\dXX|\\dXXX)"
               + "|(?<decade>\\d{3}|[1-9]\\d)0(?:'?s|er))[?~%]?",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern YEAR_RANGE = Pattern.compile("([^-–]+?) ?[-–] ?([^-–]+)");
+  private static final Pattern ABBREVIATED_RANGE =
+      Pattern.compile(
+          APPROXIMATION_PREFIX + "(?<first>[1-9]\\d{3}) ?[-–/] ?(?<last>1[3-9]|[2-9]\\d)[?~%]?",
+          Pattern.CASE_INSENSITIVE);
   private static final Pattern BEFORE_MIN_YEAR =
       Pattern.compile("(?:(?:-\\d{4}|0000)(?:-\\d\\d){0,2}|Y-\\d{5,})[?~%]?");
   private static final Pattern AFTER_MAX_YEAR = Pattern.compile("Y[1-9]\\d{4,}[?~%]?");
@@ -43,6 +48,11 @@ final class PeriodParser {
   static @Nullable DatePeriod parsePeriod(String text) {
     if (text.length() > MAX_LENGTH) {
       return null;
+    }
+    DatePeriod years =
+        isNumericDate(text) && !exceedsLastMonth(text) ? null : parseAbbreviatedRange(text);
+    if (years != null) {
+      return years;
     }
     int slashIndex = text.indexOf('/');
     if (slashIndex >= 0) {
@@ -64,6 +74,27 @@ final class PeriodParser {
     }
     Matcher range = YEAR_RANGE.matcher(text);
     return range.matches() ? parseRange(range.group(1), range.group(2)) : null;
+  }
+
+  /**
+   * Parses {@code 1914-18}. EDTF reads {@code 1921-22} as summer 1921, but the range contains that
+   * season, so {@code OVERLAPS} misses a row under neither reading.
+   */
+  private static @Nullable DatePeriod parseAbbreviatedRange(String text) {
+    Matcher range = ABBREVIATED_RANGE.matcher(text);
+    if (!range.matches()) {
+      return null;
+    }
+    int firstYear = Integer.parseInt(range.group("first"));
+    int lastYear = firstYear / 100 * 100 + Integer.parseInt(range.group("last"));
+    return lastYear > firstYear
+        ? new DatePeriod(LocalDate.of(firstYear, 1, 1), LocalDate.of(lastYear, 12, 31))
+        : null;
+  }
+
+  private static boolean exceedsLastMonth(String numericDate) {
+    return numericDate.length() == MONTH_LENGTH
+        && Integer.parseInt(numericDate, YEAR_LENGTH + 1, MONTH_LENGTH, 10) > 12;
   }
 
   private static @Nullable DatePeriod parseRange(String startText, String endText) {

@@ -19,6 +19,8 @@ final class Periods {
   private static final List<Integer> SEASON_MONTHS = List.of(3, 6, 9, 12);
   private static final Pattern PARTIAL_DATE =
       Pattern.compile("(?!0000)([0-9]{4})(?:-([0-9]{2})(?:-([0-2][0-9]|3[01]))?)?");
+  private static final Pattern ABBREVIATED_RANGE =
+      Pattern.compile("([A-Za-z. ]*([1-9][0-9])([0-9]{2})) ?[-–/] ?([0-9]{2})[?~%]?");
   private static final String TIMESTAMP =
       "[0-9]{4}-[0-9]{2}-[0-9]{2}[T ]([01][0-9]|2[0-3]):[0-5][0-9](:[0-6][0-9]([.][0-9]+)?)?"
           + "(Z|[-+][0-9]{2}|[-+][0-9]{2}:?[0-9]{2})?";
@@ -72,6 +74,15 @@ final class Periods {
     }
     if (text.matches(TIMESTAMP)) {
       return parsePartialDate(text.substring(0, 10));
+    }
+    Matcher abbreviated = ABBREVIATED_RANGE.matcher(text);
+    if (abbreviated.matches()) {
+      String start = abbreviated.group(1);
+      String century = abbreviated.group(2);
+      String endYear = abbreviated.group(4);
+      if (endYear.compareTo("12") > 0 && endYear.compareTo(abbreviated.group(3)) > 0) {
+        return joinDays(parseDate(start), parseDate(century + endYear));
+      }
     }
     Days date = parseDate(text);
     String[] bounds = text.split(text.contains("/") ? "/" : " ?[-–] ?", -1);

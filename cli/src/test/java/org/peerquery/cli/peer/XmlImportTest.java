@@ -134,7 +134,7 @@ class XmlImportTest extends ImportFixture {
         "5.6.1793|1793",
         "1925, undated|1925",
         "before 1900|null",
-        "1885-92|null",
+        "1885-92|1885-01-01/1892-12-31",
         "May 1914-18|null",
         "1990-|null",
         "12|null"

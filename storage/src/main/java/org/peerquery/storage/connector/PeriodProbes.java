@@ -34,12 +34,13 @@ final class PeriodProbes {
 
   /** The plain spellings under SQLite's {@code GLOB}, with {@code #} for a digit. */
   private static final List<String> PLAIN_GLOBS =
-      List.of("####-[01]#-##", "####", "####-[01]#", "####-##-##[ T]##:*");
+      List.of("####-[01]#-##", "####", "####-0#", "####-1[0-2]", "####-##-##[ T]##:*");
 
   /** A spelling without a slash that matches one of these under {@code LIKE} is within its year. */
   private static final List<String> PLAIN_PATTERNS =
       Stream.concat(
-              Stream.of("____-__-__", "____-0_", "____-1_", "____-__-_____:%"),
+              Stream.of(
+                  "____-__-__", "____-0_", "____-10", "____-11", "____-12", "____-__-_____:%"),
               IntStream.rangeClosed(0, 9).mapToObj(digit -> "___" + digit))
           .toList();
 
