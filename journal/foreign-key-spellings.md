@@ -61,11 +61,21 @@ A new spelling is resolved three times: by the failing check, by the schema's bu
 more shapes that lookups had been trusted with: two tables that reference each other, parents under `NOCASE` and `RTRIM`, and a `references` entry between two
 collations that MariaDB compares by conversion. No seed failed: 1,500 on SQLite and 150 on each server with the first query, and 300 and 30 with the final ones.
 
+## A lookup that added a row
+
+If a case-sensitive table had `Box` and `BOX`, and both read as their parent's `Box`, each joined the other's children. The property test excused this; without the excuse, 2 of 500 seeds failed.
+The guess that a probe of a `NOCASE` index returned the row was wrong: every operator compares the cells again, and `RecordFetchTest` now shows that. The published texts were equal.
+
+| Option | Outcome |
+| --- | --- |
+| No lookup for such a parent, so that the resolver maps it | Built, and exact on 500 seeds. But the resolver maps texts and not rows, so it withheld a chain of composite keys that the lookups had joined exactly. |
+| **Keep the lookup, and search for a child and a parent that read alike without a link** | Chosen. Only a key whose parent is respelled under another collation runs that query, when the resolver runs. It withholds the child only if the join would be wrong. |
+
+No seed failed then: 1,200 on SQLite, and 120 on PostgreSQL and MariaDB.
+
 ## What remains
 
-- A lookup can still add a row. If a case-sensitive table has `Box` and `BOX` and both read as their parent's `Box`, each joins the other's children. The property
-  test therefore requires only that no row is missing where lookups meet several collations.
-- Without a change token, as on MySQL, or with a view, each subquery that reads such a key scans its tables.
+Without a change token, as on MySQL, or with a view, each subquery that reads such a key scans its tables.
 
 ## The rules in full
 
@@ -89,7 +99,7 @@ With the second method, the child table is withheld if no spelling joins exactly
 `status` and the log name the table, an example and the remedy. Queries that need the table list the member as `layout_changed`. It returns some seconds
 after you correct the rows, or with the next publish.
 
-The first method withholds nothing. If `Box` and `BOX` of a case-sensitive table reference one row, both read alike, and so each joins the other's children too.
+The first method withholds a table only if its [parent's lookup would add a row](#a-lookup-that-added-a-row).
 
 An unpublished parent gives its spelling only if it is indexed and several published columns reference it. None of them may have a second parent or lose
 its index, and they must be local unless `shared` or `peer_scoped` lists the parent.

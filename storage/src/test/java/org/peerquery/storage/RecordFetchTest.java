@@ -152,6 +152,34 @@ class RecordFetchTest {
     assertThat(submitInline(goals, createSelection(1, 10), new ArrayList<>()).rows()).hasSize(9);
   }
 
+  @Test
+  void lookupInACaseInsensitiveIndexJoinsOnlyEqualText(@TempDir Path directory) throws Exception {
+    String sql =
+        """
+        CREATE TABLE t0 (a INTEGER PRIMARY KEY, b TEXT, c INTEGER); INSERT INTO t0 VALUES (1, 'Box', 0);
+        CREATE TABLE t1 (a TEXT COLLATE NOCASE, b INTEGER, c INTEGER); CREATE INDEX t1a ON t1 (a);
+        INSERT INTO t1 VALUES ('BOX', 7, 0), ('Box', 8, 0), ('Box ', 9, 0)
+        """;
+    Catalog catalog = SqliteFixture.createCatalog(directory, sql, "tables: all");
+    Layout layout = catalog.getLayout();
+    JoinPath anchor = createAnchor(0);
+    List<Atom> atoms = List.of(anchor.atoms.getFirst(), Subqueries.createAtom(1, 1, 5, 6, 7));
+    Goal joined = createGoal(new JoinPath(atoms, List.of(), 1), 0);
+    Selection selection = createSelection(1, 10);
+
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (Task task :
+          List.of(
+              Subqueries.createTask(layout, selection, joined),
+              createFetch(layout, List.of(createGoal(anchor, 0), joined), selection))) {
+        assertThat(Subqueries.runTask(evaluator, task).rows())
+            .filteredOn(row -> Long.valueOf(1).equals(row.get(1)))
+            .extracting(row -> row.get(3))
+            .containsExactly(8L);
+      }
+    }
+  }
+
   /** Adds the thread that delivers the result to {@code threads}. */
   private SubqueryResult submitInline(List<Goal> goals, Selection selection, List<Thread> threads) {
     CompletableFuture<SubqueryResult> result = new CompletableFuture<>();

@@ -70,13 +70,16 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
    *
    * @param keySearch compares the whole key; null if a lookup or an exact comparison settles it
    * @param columnSearch compares only this column
+   * @param unlinkedSql selects a text in which a child and a parent read alike although the key
+   *     does not link them; null if the parent's lookup cannot cause that
    */
   record Link(
       Member child,
       Member parent,
       boolean isComposite,
       @Nullable Search keySearch,
-      Search columnSearch) {}
+      Search columnSearch,
+      @Nullable String unlinkedSql) {}
 
   /** No spelling serves the rows of {@code child}, for the {@code reason} given with its remedy. */
   record Conflict(Member child, String reason) {}
@@ -98,6 +101,10 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
     Map<String, Set<String>> classesByText = new HashMap<>();
     Set<String> childSpellings = new HashSet<>();
     for (Link link : links) {
+      Resolution conflict = findUnlinkedJoin(reader, link);
+      if (conflict != null) {
+        return conflict;
+      }
       Search search = link.keySearch();
       if (search == null) {
         continue;
@@ -136,6 +143,20 @@ public record SpellingResolver(List<Member> members, List<Link> links) {
     return classesByText.isEmpty()
         ? new Resolution(SpellingMap.EMPTY, Set.of(), null)
         : resolveClasses(reader, classesByText, childSpellings);
+  }
+
+  private static @Nullable Resolution findUnlinkedJoin(SqlReader reader, Link link)
+      throws SQLException {
+    List<@Nullable String> texts = new ArrayList<>();
+    if (link.unlinkedSql() != null) {
+      reader.visitRows(link.unlinkedSql(), row -> texts.add(convertText(link.parent(), row[0])));
+    }
+    return texts.isEmpty()
+        ? null
+        : Resolution.ofConflict(
+            link,
+            "`%s` reads as its own parent spells it, so `%s` would also join rows with another spelling. Use one spelling, or give the columns one collation."
+                .formatted(link.parent().name(), texts.getFirst()));
   }
 
   private static void uniteClasses(

@@ -23,9 +23,14 @@ final class SpellingResolverBuilder {
    * A published text column of a foreign key, whose {@code parts} reference published columns.
    *
    * @param isSettled whether the SQL of both columns gives linked rows equal text
+   * @param canJoinUnlinked whether the parent's SQL can equate texts that this key distinguishes
    */
   private record Edge(
-      TableColumn child, TableColumn parent, List<KeyPart> parts, boolean isSettled) {}
+      TableColumn child,
+      TableColumn parent,
+      List<KeyPart> parts,
+      boolean isSettled,
+      boolean canJoinUnlinked) {}
 
   private final SchemaReader reader;
   private final Settings settings;
@@ -68,6 +73,8 @@ final class SpellingResolverBuilder {
         boolean mapsParents =
             edge.parts().size() > 1 || publisher.getSpellingGroups().hasConflict(edge.child());
         mappedColumns.addAll(collectColumns(edge.child(), _ -> mapsParents));
+      } else if (edge.canJoinUnlinked()) {
+        mappedColumns.addAll(collectColumns(edge.child(), _ -> false));
       }
     }
     List<SpellingResolver> resolvers = new ArrayList<>();
@@ -110,7 +117,10 @@ final class SpellingResolverBuilder {
       boolean isSettled =
           publisher.getSpellingGroups().hasExactLookup(child, declaredParts)
               || !canDiffer(child, parent);
-      edges.add(new Edge(child, parent, parts, isSettled));
+      boolean canJoinUnlinked =
+          publisher.canCollide(parent)
+              || (publisher.isRespelled(parent) && reader.findCollation(child, parent) == null);
+      edges.add(new Edge(child, parent, parts, isSettled, canJoinUnlinked));
     }
   }
 
@@ -169,9 +179,63 @@ final class SpellingResolverBuilder {
               Objects.requireNonNull(members.get(edge.parent())),
               edge.parts().size() > 1,
               edge.isSettled() ? null : createSearch(edge, edge.parts()),
-              createSearch(edge, List.of(new KeyPart(edge.child(), edge.parent())))));
+              createSearch(edge, List.of(new KeyPart(edge.child(), edge.parent()))),
+              edge.canJoinUnlinked() ? formatUnlinkedSearch(edge) : null));
     }
     return new SpellingResolver(List.copyOf(members.values()), List.copyOf(links));
+  }
+
+  /**
+   * Selects the rows of both tables with the keys {@code peerquery_key0} and so on, which compare
+   * as {@code parts} do, and with the published text as {@code peerquery_value}.
+   */
+  private String formatRows(Edge edge, List<KeyPart> parts) throws SQLException {
+    StringJoiner parentCells = new StringJoiner(", ");
+    StringJoiner childCells = new StringJoiner(", ");
+    for (int index = 0; index < parts.size(); index++) {
+      TableColumn child = parts.get(index).child();
+      TableColumn parent = parts.get(index).parent();
+      SchemaReader.Collation collation = reader.findCollation(child, parent);
+      // The engine may be unable to compare two text columns that have no common collation.
+      boolean isExactText = child.equals(edge.child()) && !reader.equatesSpellings(child, parent);
+      parentCells.add(formatKey(parent, isExactText) + " AS peerquery_key" + index);
+      childCells.add(collation != null ? collation.operandSql() : formatKey(child, isExactText));
+    }
+    return "(SELECT %s, %s AS peerquery_value, 1 AS peerquery_is_parent FROM %s UNION ALL SELECT %s, %s, 0 FROM %s) AS peerquery_rows"
+        .formatted(
+            parentCells,
+            formatValue(edge.parent()),
+            edge.parent().table().fromSql(),
+            childCells,
+            formatValue(edge.child()),
+            edge.child().table().fromSql());
+  }
+
+  /**
+   * Numbers the values of the key, and gives each row the text of its value's parent. Two numbers
+   * with one text and equal other columns would join.
+   */
+  private String formatUnlinkedSearch(Edge edge) throws SQLException {
+    StringJoiner keys = new StringJoiner(", ");
+    StringJoiner groupKeys = new StringJoiner(", ").add("peerquery_text");
+    StringJoiner nullConditions = new StringJoiner(" AND ");
+    for (int index = 0; index < edge.parts().size(); index++) {
+      keys.add("peerquery_key" + index);
+      nullConditions.add("peerquery_key" + index + " IS NOT NULL");
+      if (!edge.parts().get(index).child().equals(edge.child())) {
+        groupKeys.add("peerquery_key" + index);
+      }
+    }
+    return """
+        SELECT peerquery_text FROM (
+          SELECT %1$s, peerquery_is_parent, dense_rank() OVER (ORDER BY %1$s) AS peerquery_number,
+            coalesce(max(CASE WHEN peerquery_is_parent = 1 THEN peerquery_value END) OVER (PARTITION BY %1$s), peerquery_value) AS peerquery_text
+          FROM %2$s WHERE %3$s) AS peerquery_numbers
+        GROUP BY %4$s HAVING min(peerquery_number) < max(peerquery_number)
+          AND min(peerquery_is_parent) < max(peerquery_is_parent)
+        ORDER BY 1 LIMIT 1\
+        """
+        .formatted(keys, formatRows(edge, edge.parts()), nullConditions, groupKeys);
   }
 
   /**
@@ -179,35 +243,20 @@ final class SpellingResolverBuilder {
    * spelling, since MariaDB needs quadratic time to join wide text without an index.
    */
   private SpellingResolver.Search createSearch(Edge edge, List<KeyPart> parts) throws SQLException {
-    StringJoiner parentKeys = new StringJoiner(", ");
-    StringJoiner childKeys = new StringJoiner(", ");
     StringJoiner keys = new StringJoiner(", ");
     StringJoiner nullConditions = new StringJoiner(" AND ");
     StringJoiner conditions = new StringJoiner(" AND ");
     for (int index = 0; index < parts.size(); index++) {
-      TableColumn child = parts.get(index).child();
-      TableColumn parent = parts.get(index).parent();
-      SchemaReader.Collation collation = reader.findCollation(child, parent);
-      // The engine may be unable to compare two text columns that have no common collation.
-      boolean isExactText = child.equals(edge.child()) && !reader.equatesSpellings(child, parent);
+      SchemaReader.Collation collation =
+          reader.findCollation(parts.get(index).child(), parts.get(index).parent());
       String key = "peerquery_key" + index;
-      parentKeys.add(formatKey(parent, isExactText) + " AS " + key);
-      childKeys.add(collation != null ? collation.operandSql() : formatKey(child, isExactText));
       keys.add(key);
       nullConditions.add(key + " IS NOT NULL");
       conditions.add(
           "peerquery_groups.%1$s %2$s peerquery_rows.%1$s"
               .formatted(key, collation != null ? collation.operatorSql() : "="));
     }
-    String rowsSql =
-        "(SELECT %s, %s AS peerquery_value, 1 AS peerquery_is_parent FROM %s UNION ALL SELECT %s, %s, 0 FROM %s) AS peerquery_rows"
-            .formatted(
-                parentKeys,
-                formatValue(edge.parent()),
-                edge.parent().table().fromSql(),
-                childKeys,
-                formatValue(edge.child()),
-                edge.child().table().fromSql());
+    String rowsSql = formatRows(edge, parts);
     String groupsSql =
         """
         SELECT %4$s%1$s, min(%2$s) AS peerquery_first, max(%2$s) AS peerquery_last,

@@ -100,10 +100,10 @@ final class RandomForeignKeyTest {
           // A withheld table returns only after some seconds.
           boolean wasWithheld = !catalog.getSchema().omissions().problems().isEmpty();
           if (commit < COMMIT_COUNT) {
-            checkJoins(database, connection, catalog, evaluator, catalog::getLayout);
+            checkJoins(database, connection, evaluator, catalog::getLayout);
           } else {
             Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
-            checkJoins(database, connection, catalog, snapshot, snapshot::getLayout);
+            checkJoins(database, connection, snapshot, snapshot::getLayout);
           }
           if (!wasWithheld) {
             checkWithholding(database, connection, catalog);
@@ -120,7 +120,6 @@ final class RandomForeignKeyTest {
   private static void checkJoins(
       RandomForeignKeys database,
       Connection connection,
-      Catalog catalog,
       SubqueryEvaluator evaluator,
       Supplier<Layout> layouts)
       throws SQLException {
@@ -134,17 +133,8 @@ final class RandomForeignKeyTest {
         continue;
       }
       List<String> pairs = rows.stream().map(row -> row.get(0) + " " + row.get(1)).toList();
-      assertThat(pairs).as("%s", key).containsAll(expectedPairs);
-      // A lookup under one collation can make texts equal that a key under another distinguishes.
-      if (database.hasOneCollation() || !hasLookups(catalog)) {
-        assertThat(pairs).as("%s", key).hasSameElementsAs(expectedPairs);
-      }
+      assertThat(pairs).as("%s", key).hasSameElementsAs(expectedPairs);
     }
-  }
-
-  private static boolean hasLookups(Catalog catalog) {
-    return catalog.getSchema().tables().stream()
-        .anyMatch(table -> table.columns().get(1).stored().readSql().contains("SELECT"));
   }
 
   /** Returns both ids and the code of each joined row, or null if a table is withheld. */

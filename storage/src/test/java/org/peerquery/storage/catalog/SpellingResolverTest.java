@@ -117,6 +117,23 @@ final class SpellingResolverTest {
   }
 
   @Test
+  void caseSensitiveKeyBelowACaseInsensitiveOneJoinsOnlyItsOwnChildren() throws Exception {
+    String sql =
+        """
+        CREATE TABLE a (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO a VALUES ('Box');
+        CREATE TABLE b (code TEXT PRIMARY KEY REFERENCES a); INSERT INTO b VALUES ('BOX');
+        CREATE TABLE c (code TEXT REFERENCES b); INSERT INTO c VALUES ('BOX')
+        """;
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    assertThat(scanRows(catalog, 1)).containsExactly("[Box]");
+    assertThat(scanRows(catalog, 2)).containsExactly("[Box]");
+
+    executeSql(directory, "INSERT INTO b VALUES ('box')");
+
+    assertThat(catalog.refreshLayout().tables()).extracting(Table::name).doesNotContain("c");
+  }
+
+  @Test
   void tablesThatReferenceEachOtherReadOneSpelling() throws Exception {
     String sql =
         """
