@@ -53,7 +53,11 @@ A star marks those that a test sets; the other verdicts come from the settings' 
 Times are single statements on 90,000 rows, on a shared machine with a load average of 15 to 80.
 
 **Warnings.** Failing on every warning would refuse ordinary views: `CAST('1790 or later' AS SIGNED)` warns of a "truncated" value. So six codes fail. A warning
-arrives after the last row, so a cursor that is closed early checks too. A limit's warning can still hide behind 65,535 others (1,024 in MySQL).
+arrives after the last row, so a cursor that is closed early checks too.
+
+A limit's warning could hide behind 65,535 others (1,024 in MySQL). Now a read whose list overflowed fails, unless its whole SQL is visible and has only functions from a list
+of those without a limit (`MariaDbWarnings`). Failing each such read would refuse a cast of a large messy column. Not built: MySQL's counts by error code need a privilege
+on `performance_schema`, and reading in pages of fewer warnings is quadratic. A stored view with that many warnings is now refused, with the remedy.
 
 **`max_sort_length`** was not among the reports. At the default of 1,024 bytes, MariaDB merged two texts with 2,000 equal characters in `PARTITION BY` and under
 `GROUP_CONCAT`, and MySQL split equal ones. Neither warns.
@@ -65,8 +69,26 @@ arrives after the last row, so a cursor that is closed early checks too. A limit
 | MySQL, window | 0.75 s | 7.2 s |
 | MySQL, `GROUP_CONCAT` | 0.57 s | 3.0 s |
 
-MySQL pads each key to the limit, so the maximum of 8 MiB is out of reach. 16 KiB moves the fault and does not end it:
-`ServerSettingsTest.viewKeepsGroupsApartThatDifferAfterSixteenKilobytes` is expected to fail.
+A second attempt used the maximum of 8 MiB, on 90,000 short texts:
+
+| Window over a column | 16 KiB | 8 MiB |
+| --- | --- | --- |
+| MariaDB, `TEXT` | 0.45 s | 0.50 s, exact. The first 10 rows take 2.4 s for 0.7 s. |
+| MariaDB, `LONGTEXT`, buffer of 8 MiB | 0.48 s | Error 1038, out of sort memory |
+| The same with a buffer of 256 MiB | | 0.65 s, but the first 10 rows were stopped after 4 s |
+| The same under `utf8mb4_unicode_ci`, whose keys are padded | 3.5 s | Stopped after 4 s; the keys would be 500 times as large |
+| MySQL, `TEXT`, padding collation | 7.2 s, above | Stopped after 4 s; the keys would be 8 times as large |
+| MySQL, `LONGTEXT`, its default collation | Exact | |
+
+So MariaDB reads a view with 8 MiB and a buffer of 32 MiB, which is exact or fails with 1038. After that error the view is read with 16 KiB. What remains is a key that is declared
+longer than about 2 MB, and MySQL's padding collations: `viewKeepsLongtextsApartThatDifferAfterSixteenKilobytes` is expected to fail. Refusing on 1038 would refuse
+`SELECT DISTINCT` of any large `LONGTEXT` column. Searching the sources for texts with equal beginnings was not built: a stored view hides its sources, so each read would scan the
+whole database, and still miss a text that the view computes.
+
+**Row-level security in a function.** The catalog does not record what a function reads, and the transaction's locks do not show the reading role. So names are followed through views,
+operators and functions to the tables that may be denied; dynamic SQL may name any. Names alone would withhold a view for a parameter that is named like a closed table. So a
+suspect view is evaluated with `row_security = off`, and passes if the server does not refuse that. If the refusal names a table with a policy, or a function catches errors, the locks
+of a plain evaluation decide. A database without row-level security pays one small statement for each described table, and a suspect view one or two evaluations for each check.
 
 **The row that a recursion loses** when MariaDB moves its temporary table to disk. The SELECT privilege does not show whether a stored view is recursive.
 

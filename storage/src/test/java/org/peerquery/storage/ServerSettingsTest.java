@@ -384,15 +384,110 @@ class ServerSettingsTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("a sort compares at most max_sort_length bytes, and MariaDB gives no warning")
-  void viewKeepsGroupsApartThatDifferAfterSixteenKilobytes() throws Exception {
-    assumeTrue(engine == Engine.MARIADB);
+  void overflowOfWarningsFailsOnlyAViewThatCanMeetALimit() throws Exception {
+    assumeFalse(isPostgres());
     Catalog catalog =
         createCatalog(
-            "long_groups",
-            "CREATE TABLE t (x TEXT); INSERT INTO t VALUES (concat(repeat('a', 20000), 1)), (concat(repeat('a', 20000), 2))",
+            "many_warnings",
+            """
+            CREATE TABLE t (n INT PRIMARY KEY, x TEXT);
+            INSERT INTO t WITH RECURSIVE c (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM c WHERE i < 256)
+              SELECT a.i * 257 + b.i, '1790?' FROM c AS a, c AS b;
+            CREATE VIEW stored_view AS SELECT CAST(x AS SIGNED) AS y, length(repeat(x, IF(n = 66000, 100000000, 1))) AS z FROM t
+            """,
+            """
+            tables: [stored_view]
+            views:
+              v1: SELECT CAST(x AS SIGNED) AS y, length(repeat(x, IF(n = 66000, 100000000, 1))) AS z FROM t
+              v2: SELECT CAST(x AS SIGNED) AS y, year(str_to_date(x, '%d.%m.%Y')) AS z FROM t WHERE n IN (n)
+            """);
+    for (int tableIndex : new int[] {0, 1}) {
+      assertThatThrownBy(() -> SqliteFixture.scanRows(catalog, tableIndex))
+          .hasMessageContainingAll("may be truncated", "max_error_count", "1790?");
+    }
+    assertThat(SqliteFixture.scanRows(catalog, 2)).hasSize(257 * 257);
+  }
+
+  @Test
+  void viewKeepsGroupsApartThatDifferAfterSixteenKilobytes() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(readGroupSizes("long_groups", "TEXT", 60_000)).containsOnly("[1]");
+  }
+
+  @Test
+  void viewThatSortsALongtextIsRead() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(readGroupSizes("long_type", "LONGTEXT COLLATE utf8mb4_unicode_ci", 1500))
+        .containsExactly("[1]", "[1]");
+  }
+
+  @Test
+  @ExpectedToFail("the server compares max_sort_length bytes of such a key, and gives no warning")
+  void viewKeepsLongtextsApartThatDifferAfterSixteenKilobytes() throws Exception {
+    assumeTrue(engine == Engine.MARIADB);
+    assertThat(readGroupSizes("longer_groups", "LONGTEXT", 20_000)).containsOnly("[1]");
+  }
+
+  /** Groups two texts that differ after {@code prefixLength} characters. */
+  private List<String> readGroupSizes(String database, String type, int prefixLength)
+      throws Exception {
+    Catalog catalog =
+        createCatalog(
+            database,
+            "CREATE TABLE t (x %s); INSERT INTO t VALUES (concat(repeat('a', %2$d), 1)), (concat(repeat('a', %2$d), 2))"
+                .formatted(type, prefixLength),
             "tables: []\nviews:\n  v: SELECT count(*) OVER (PARTITION BY x) AS n FROM t");
-    assertThat(SqliteFixture.scanRows(catalog, 0)).containsOnly("[1]");
+    return SqliteFixture.scanRows(catalog, 0);
+  }
+
+  @Test
+  void viewIsWithheldIfItsFunctionReadsATableWithoutAPolicy() throws Exception {
+    assumeTrue(isPostgres());
+    String database = "function_policy";
+    Catalog catalog =
+        createCatalog(
+            database,
+            """
+            CREATE TABLE letter (x text); INSERT INTO letter VALUES ('Ode');
+            CREATE TABLE deed (x text); INSERT INTO deed VALUES ('Ode');
+            ALTER TABLE deed ENABLE ROW LEVEL SECURITY; CREATE POLICY all_rows ON deed USING (true);
+            CREATE FUNCTION read_static() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT x FROM letter); END';
+            CREATE FUNCTION read_nested() RETURNS text LANGUAGE sql RETURN read_static();
+            CREATE FUNCTION read_dynamic() RETURNS SETOF text LANGUAGE plpgsql AS $$BEGIN RETURN QUERY EXECUTE 'SELECT x FROM let' || 'ter'; END$$;
+            CREATE FUNCTION read_as_owner() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT read_static()';
+            CREATE FUNCTION clean(letter text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN trim(letter); END';
+            CREATE FUNCTION read_guarded() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN read_static(); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+            CREATE VIEW stored_view AS SELECT read_nested() AS x
+            """,
+            """
+            tables: [stored_view]
+            views:
+              v1_dynamic: SELECT read_dynamic() AS x
+              v2_after_policy: SELECT x FROM deed WHERE x = read_static()
+              v3_guarded: SELECT read_guarded() AS x
+              v4_as_owner: SELECT read_as_owner() AS x FROM deed
+              v5_same_name: SELECT clean(x) AS x FROM deed
+            """);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    var layout = catalog.getLayout();
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (int tableIndex = 0; tableIndex < 4; tableIndex++) {
+        Task task = createColumnTask(catalog, tableIndex, selectAll());
+        assertThat(formatRows(runTask(evaluator, task))).containsExactly("[Ode]");
+        server.executeSql(database, "ALTER TABLE letter ENABLE ROW LEVEL SECURITY");
+        assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+        assertThat(catalog.getLayout().tables())
+            .extracting(Table::name)
+            .containsExactly("v4_as_owner", "v5_same_name");
+        assertThat(catalog.getSchema().omissions().problems())
+            .hasSize(4)
+            .allMatch(problem -> problem.contains("row-level security hides all rows of `letter`"));
+        assertThat(readRows(evaluator, catalog, 0, selectAll())).containsExactly("[Ode]");
+        assertThat(readRows(evaluator, catalog, 1, selectAll())).containsExactly("[Ode]");
+        server.executeSql(database, "ALTER TABLE letter DISABLE ROW LEVEL SECURITY");
+        assertThat(catalog.refreshLayout()).isEqualTo(layout);
+      }
+    }
   }
 
   @Test

@@ -1,11 +1,10 @@
 package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,28 +78,41 @@ final class MariaDbSettings {
           "TRADITIONAL");
 
   /**
-   * The limit of a regular expression, of {@code UNCOMPRESS}, of {@code GROUP_CONCAT}, {@code
-   * max_allowed_packet}, and MariaDB's limits of recursion and of the depth of JSON.
+   * Variables for one statement of MariaDB, under which it is exact or fails with {@code
+   * errorCode}.
    */
-  private static final Set<Integer> LIMIT_WARNINGS = Set.of(1139, 1256, 1260, 1301, 1931, 4040);
+  private enum StatementSetting {
+    /**
+     * Keeps temporary tables in memory, and fails if one moves to disk. The limit on disk allows
+     * one page of up to 255 rows, and a table that exceeds this memory has at least 512.
+     */
+    TABLES_IN_MEMORY(
+        "tmp_memory_table_size = 33554432, max_heap_table_size = 33554432, tmp_disk_table_size = 1024",
+        1114),
 
-  private static final int TABLE_FULL_ERROR = 1114;
+    /** Compares whole keys, and fails if their declared length exceeds a 15th of the buffer. */
+    WHOLE_SORT_KEYS("max_sort_length = 8388608, sort_buffer_size = 33554432", 1038);
 
-  /**
-   * Keeps temporary tables in memory, and fails if one moves to disk. The limit on disk allows one
-   * page of up to 255 rows, and a table that exceeds this memory has at least 512.
-   */
-  private static final String IN_MEMORY_PREFIX =
-      "SET STATEMENT tmp_memory_table_size = 33554432, max_heap_table_size = 33554432, tmp_disk_table_size = 1024 FOR ";
+    private final String assignmentsSql;
+    private final int errorCode;
 
-  /** The URL and the SQL of each view that has failed under {@link #IN_MEMORY_PREFIX}. */
-  private static final Set<List<String>> DISK_VIEWS = ConcurrentHashMap.newKeySet();
+    StatementSetting(String assignmentsSql, int errorCode) {
+      this.assignmentsSql = assignmentsSql;
+      this.errorCode = errorCode;
+    }
+  }
+
+  private record FailedSetting(String url, String fromSql, StatementSetting setting) {}
+
+  private static final Set<FailedSetting> FAILED_SETTINGS = ConcurrentHashMap.newKeySet();
 
   private final String url;
   private final Map<String, String> loginValues = new TreeMap<>();
   private final String globalsSql;
   private final List<String> loginGlobals;
+  private final boolean isMariaDb;
   private SourceKind currentKind = SourceKind.TABLE;
+  private Set<StatementSetting> lastSettings = Set.of();
 
   /** Configures the new {@code connection}. */
   MariaDbSettings(Connection connection, String url) throws SQLException {
@@ -124,8 +136,9 @@ final class MariaDbSettings {
             .collect(Collectors.joining(", @@global.", "SELECT @@global.", ""));
     loginGlobals = readGlobals(connection);
     Jdbc.executeSql(connection, formatPinningSql());
+    isMariaDb = connection.getMetaData().getDatabaseProductVersion().contains("MariaDB");
     // MySQL lets only a privileged account set it.
-    if (connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")) {
+    if (isMariaDb) {
       Jdbc.executeSql(connection, "SET max_error_count = 65535");
     }
     // This optimization tests an expression of a grouping column before the rows are grouped.
@@ -178,25 +191,34 @@ final class MariaDbSettings {
     currentKind = kind;
   }
 
-  /** Grouping on disk is many times slower, so a view is tried in memory until that fails. */
+  /** A view is read under each {@link StatementSetting} until that has failed for it. */
   String formatRead(String fromSql, String sql) {
-    return usesDiskTables() && !DISK_VIEWS.contains(List.of(url, fromSql))
-        ? IN_MEMORY_PREFIX + sql
-        : sql;
+    lastSettings = EnumSet.noneOf(StatementSetting.class);
+    if (isMariaDb && currentKind != SourceKind.TABLE) {
+      lastSettings.add(StatementSetting.WHOLE_SORT_KEYS);
+    }
+    if (currentKind == SourceKind.RECURSIVE_VIEW
+        && loginValues.containsKey("tmp_memory_table_size")) {
+      lastSettings.add(StatementSetting.TABLES_IN_MEMORY);
+    }
+    lastSettings.removeIf(
+        setting -> FAILED_SETTINGS.contains(new FailedSetting(url, fromSql, setting)));
+    return lastSettings.isEmpty()
+        ? sql
+        : lastSettings.stream()
+            .map(setting -> setting.assignmentsSql)
+            .collect(Collectors.joining(", ", "SET STATEMENT ", " FOR " + sql));
   }
 
   /** See {@link Dialect#recordFailedRead}. */
   boolean recordFailedRead(String fromSql, SQLException failure) {
-    boolean isOverflow = usesDiskTables() && failure.getErrorCode() == TABLE_FULL_ERROR;
-    if (isOverflow) {
-      DISK_VIEWS.add(List.of(url, fromSql));
+    for (StatementSetting setting : lastSettings) {
+      if (setting.errorCode == failure.getErrorCode()) {
+        FAILED_SETTINGS.add(new FailedSetting(url, fromSql, setting));
+        return true;
+      }
     }
-    return isOverflow;
-  }
-
-  private boolean usesDiskTables() {
-    return currentKind == SourceKind.RECURSIVE_VIEW
-        && loginValues.containsKey("tmp_memory_table_size");
+    return false;
   }
 
   private String formatMinimum(String name, long minimum) {
@@ -205,31 +227,5 @@ final class MariaDbSettings {
 
   private String getLoginValue(String name) {
     return Objects.requireNonNull(loginValues.get(name), name);
-  }
-
-  /**
-   * Throws if the last statement met a limit. Other warnings, as for a text that is cast to a
-   * number, belong to the meaning of a view.
-   */
-  static void checkWarnings(Connection connection) throws SQLException {
-    if (connection.unwrap(org.mariadb.jdbc.Connection.class).getContext().getWarning() == 0) {
-      return;
-    }
-    // The driver's getWarnings holds an exception for each warning, and each row can have one.
-    try (Statement statement = connection.createStatement()) {
-      statement.setFetchSize(1);
-      try (ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
-        if (!warnings.next()) {
-          throw new SQLException(
-              "the result may be truncated, since max_error_count = 0 hides the server's warning");
-        }
-        do {
-          if (LIMIT_WARNINGS.contains(warnings.getInt(2))) {
-            throw new SQLException(
-                "a limit of the server truncated the result: " + warnings.getString(3));
-          }
-        } while (warnings.next());
-      }
-    }
   }
 }

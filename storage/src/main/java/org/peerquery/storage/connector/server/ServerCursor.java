@@ -145,7 +145,7 @@ final class ServerCursor implements Cursor {
         } catch (SQLException e) {
           throw translateFailure(e);
         }
-        dialect.checkWarnings(statement.getConnection());
+        dialect.checkWarnings(statement.getConnection(), fromSql);
       }
       if (spoolFile != null) {
         spoolFile.close();
@@ -164,7 +164,7 @@ final class ServerCursor implements Cursor {
     }
     if (!hasRow) {
       streaming = false;
-      dialect.checkWarnings(statement.getConnection());
+      dialect.checkWarnings(statement.getConnection(), fromSql);
     } else if (read != null) {
       read.addRowHash(results.getLong(Math.max(1, values.length) + 1));
     }

@@ -479,15 +479,16 @@ public final class ServerSession implements Session {
       read = readSet.addRead(table, columns, rowHash, sql);
     }
     String query = select + source;
-    try {
-      lastCursor = createCursor(table, columns, query, parameters, read);
-    } catch (SQLException e) {
-      if (!dialect.recordFailedRead(table.fromSql(), e)) {
-        throw e;
+    while (true) {
+      try {
+        lastCursor = createCursor(table, columns, query, parameters, read);
+        return lastCursor;
+      } catch (SQLException e) {
+        if (!dialect.recordFailedRead(table.fromSql(), e)) {
+          throw e;
+        }
       }
-      lastCursor = createCursor(table, columns, query, parameters, read);
     }
-    return lastCursor;
   }
 
   /** On failure the statement holds no result, and is only garbage. */
