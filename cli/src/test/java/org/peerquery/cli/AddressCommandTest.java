@@ -199,6 +199,7 @@ class AddressCommandTest {
     startAndLink("gotha");
     network.startPeer("copy");
     waitUntil("the copy is refused", () -> network.readLog("copy").contains("another process"));
+    network.waitUntilListening("copy");
     assertThat(network.callPeer("copy", "status").out()).containsPattern("reachability +duplicate");
     assertThat(listTitles(network.queryTitles("bonn", 1800))).containsExactly("bonn", "gotha");
   }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
@@ -104,12 +105,22 @@ final class CommandNetwork implements AutoCloseable {
     waitUntilPhase(peer, "ready");
   }
 
+  /** A peer logs its first exchanges with other members before it opens its HTTP port. */
+  void waitUntilListening(String peer) throws IOException {
+    waitUntilPhase(peer, "listening", phase -> true);
+  }
+
   void waitUntilPhase(String peer, String phase) throws IOException {
+    waitUntilPhase(peer, phase, phase::equals);
+  }
+
+  private void waitUntilPhase(String peer, String description, Predicate<String> isExpected)
+      throws IOException {
     waitUntil(
-        peer + " is " + phase,
+        peer + " is " + description,
         () -> {
           try {
-            return getClient(peer).getJson("/v1/status").path("phase").asText().equals(phase);
+            return isExpected.test(getClient(peer).getJson("/v1/status").path("phase").asText());
           } catch (IOException | PeerQueryException notListening) {
             assertThat(processes.get(peer).isAlive()).as(readLog(peer)).isTrue();
             return false;

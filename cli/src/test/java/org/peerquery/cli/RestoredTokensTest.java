@@ -269,6 +269,7 @@ class RestoredTokensTest {
 
     waitUntil(
         "gotha has read it", () -> network.readLog("gotha").contains("[revoked] stay revoked"));
+    network.waitUntilListening("gotha");
     assertThat(listMembers("gotha", revoked).err()).contains("token");
   }
 
