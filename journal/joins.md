@@ -29,6 +29,26 @@ each join.
 
 The probes were later made sequential; see [execution on the hard generator](hard-execution.md).
 
+## Probes that stalled the whole network
+
+The independent workload had [the same p99 for all kinds of query](second-engine-runs.md), and members that spent 10 to 15 ms a query on few requests. The suspects were pauses, restarts and edits.
+A trace of every round, sweep and member task showed a stall of 3 s in a run that had none of them. About one query in 1,000 sent an unselective filter to every member, which took each 10 to 35 ms:
+
+| Query | What happened | Change |
+| --- | --- | --- |
+| A name prefix, and two terms of a code list | The code list came first. Only connected components could follow, so all letters with those codes were loaded. | With up to 16 bindings, an unconnected component competes too. |
+| A frequent name and a range of 45 years, at a peer keyed by shelfmark | The name exceeded the probe's limit at one member, so the range was probed at all. | Others are probed only if they did better before. An unknown filter or a range is first probed at 16 members. |
+| The same | The rows of a probe that overflowed anywhere were requested again from all. | Only the members that overflowed are asked again. |
+
+100 live peers, 60 queries a second for 40 s, seed 3, no faults or edits, one run each on 8 shared cores:
+
+| | p99 | Failed | Member tasks that were stopped, per query | SQL executions per query |
+| --- | --- | --- | --- | --- |
+| Before | 1,647 ms | 2.4% | 0.12 | 76 |
+| After | 65 ms | 0 | 0.02 | 44 |
+
+Such a query costs in proportion to the network, and its sample does not. The three changes were not measured apart.
+
 ## Coverage when a round is skipped
 
 If the first round finds nothing, the second has nothing to ask. Its peers contribute no row either way, so listing them

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
@@ -29,10 +30,9 @@ final class FilterStatistics {
           .expireAfterWrite(Duration.ofHours(1))
           .build();
 
-  /** Returns 0 for columns that have not been probed. */
-  double getOverflowShare(RootGoal root, Filters filters) {
-    Double share = overflowShares.getIfPresent(findColumns(root, filters));
-    return share == null ? 0 : share;
+  /** Returns null for columns that have not been probed. */
+  @Nullable Double findOverflowShare(RootGoal root, Filters filters) {
+    return overflowShares.getIfPresent(findColumns(root, filters));
   }
 
   void recordOverflowShare(RootGoal root, Filters filters, double share) {

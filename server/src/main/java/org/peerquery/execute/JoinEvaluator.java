@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.JoinPlan.Component;
 
@@ -15,11 +17,19 @@ import org.peerquery.rewrite.JoinPlan.Component;
  * Orders the components of a join and fetches each with the values bound so far (a bind join).
  *
  * <p>When several components have filters that an index can serve, the one that {@link
- * FilterStatistics} favors is requested with a small row limit. If it exceeds that, so are the
- * others, and the join starts from the one that fits best.
+ * FilterStatistics} favors is requested with a small row limit. If it exceeds that at more peers
+ * than the others did before, they are probed too, and the join continues with the one that fits
+ * best. See journal/joins.md.
  */
 final class JoinEvaluator {
-  private static final int PROBE_ROW_LIMIT = 128;
+  /**
+   * Up to this many bindings can be codes, which select most rows of the connected components. An
+   * unconnected one then competes with those, at the price of a small cross product.
+   */
+  private static final int MAX_CROSS_PRODUCT_BINDING_COUNT = 16;
+
+  /** A filter that exceeds the row limit at a smaller share of the peers counts as selective. */
+  private static final double MIN_UNSELECTIVE_SHARE = 1.0 / 16;
 
   private final RootTables tables;
   private final BiFunction<RootTable, Filters, CompletableFuture<Void>> loader;
@@ -82,15 +92,18 @@ final class JoinEvaluator {
         && candidates.contains(pagedComponent)) {
       return CompletableFuture.completedFuture(pagedComponent);
     }
+    if (!usesProbes
+        || best == Selectivity.REQUESTED
+        || state.getBindingCount() > MAX_CROSS_PRODUCT_BINDING_COUNT) {
+      return CompletableFuture.completedFuture(candidates.getFirst());
+    }
     List<Component> indexable =
-        candidates.stream()
+        Stream.concat(candidates.stream(), state.getRemaining().stream())
+            .distinct()
             .filter(
                 component -> classifyComponent(state, component).compareTo(Selectivity.RANGE) <= 0)
             .toList();
-    return usesProbes
-            && connected.isEmpty()
-            && best != Selectivity.REQUESTED
-            && indexable.size() > 1
+    return indexable.size() > 1 && !connected.containsAll(indexable)
         ? probeComponents(state, indexable)
         : CompletableFuture.completedFuture(candidates.getFirst());
   }
@@ -100,22 +113,21 @@ final class JoinEvaluator {
       JoinState state, List<Component> components) {
     Map<Component, Double> knownShares = new HashMap<>();
     for (Component component : components) {
-      knownShares.put(
-          component,
-          tables.getStatistics().getOverflowShare(component.root(), state.getFilters(component)));
+      Double share = findKnownShare(state, component);
+      knownShares.put(component, share == null || share < MIN_UNSELECTIVE_SHARE ? 0 : share);
     }
+    ToDoubleFunction<Component> shareGetter = each -> knownShares.getOrDefault(each, 0.0);
     List<Component> ordered =
-        components.stream()
-            .sorted(Comparator.comparingDouble(each -> knownShares.getOrDefault(each, 0.0)))
-            .toList();
+        components.stream().sorted(Comparator.comparingDouble(shareGetter)).toList();
     return probeComponent(state, ordered.getFirst())
         .thenCompose(
             firstShare -> {
-              if (firstShare == 0) {
+              if (firstShare <= shareGetter.applyAsDouble(ordered.get(1))) {
                 return CompletableFuture.completedFuture(ordered.getFirst());
               }
-              List<CompletableFuture<Double>> probes =
-                  ordered.stream().map(component -> probeComponent(state, component)).toList();
+              List<CompletableFuture<Double>> probes = new ArrayList<>();
+              probes.add(CompletableFuture.completedFuture(firstShare));
+              ordered.stream().skip(1).forEach(each -> probes.add(probeComponent(state, each)));
               return Execution.combineFutures(probes)
                   .thenApply(
                       _ -> {
@@ -125,16 +137,33 @@ final class JoinEvaluator {
             });
   }
 
+  /**
+   * An unselective probe keeps every peer busy at once, so a sample precedes it unless the columns
+   * are known to be selective. That is never known of a range, whose width varies.
+   */
   private CompletableFuture<Double> probeComponent(JoinState state, Component component) {
     Filters filters = state.getFilters(component);
-    return tables
-        .getTable(component.root())
-        .probeStoredRows(filters, PROBE_ROW_LIMIT)
+    RootTable table = tables.getTable(component.root());
+    Double knownShare = findKnownShare(state, component);
+    boolean isSelective =
+        knownShare != null
+            && knownShare < MIN_UNSELECTIVE_SHARE
+            && Selectivity.classifyFilters(filters) == Selectivity.POINTS;
+    return (isSelective ? CompletableFuture.completedFuture(0.0) : table.probeSample(filters))
+        .thenCompose(
+            share ->
+                share > MIN_UNSELECTIVE_SHARE
+                    ? CompletableFuture.completedFuture(share)
+                    : table.probeStoredRows(filters))
         .thenApply(
             share -> {
               tables.getStatistics().recordOverflowShare(component.root(), filters, share);
               return share;
             });
+  }
+
+  private @Nullable Double findKnownShare(JoinState state, Component component) {
+    return tables.getStatistics().findOverflowShare(component.root(), state.getFilters(component));
   }
 
   private Selectivity classifyComponent(JoinState state, Component component) {

@@ -87,6 +87,10 @@ final class JoinState {
     return remaining;
   }
 
+  int getBindingCount() {
+    return bindings.size();
+  }
+
   boolean isFinished() {
     return remaining.isEmpty() || bindings.size() == 0;
   }

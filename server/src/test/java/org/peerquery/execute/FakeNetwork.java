@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
@@ -52,6 +53,7 @@ final class FakeNetwork implements Dispatcher {
 
   final List<Selection> selections = new ArrayList<>();
   int shippedRowCount;
+  long overflowCount;
 
   private final Map<RootGoal, GoalPlan> goalPlans = new LinkedHashMap<>();
   private final Map<RootGoal, Map<String, List<Row>>> rowsByRoot = new HashMap<>();
@@ -98,9 +100,17 @@ final class FakeNetwork implements Dispatcher {
         new RootGoal(
             "asker",
             new Goal(
-                goalPlans.size(),
                 columnCount,
-                new Conjunction(List.of(), List.of(), List.of()),
+                columnCount,
+                new Conjunction(
+                    List.of(
+                        new Atom(
+                            goalPlans.size(), IntStream.range(0, columnCount).toArray(), false)),
+                    List.of(),
+                    IntStream.range(0, columnCount)
+                        .mapToObj(
+                            column -> new Output(column, new Term.Variable(column), List.of()))
+                        .toList()),
                 List.of()));
     List<PeerSubquery> subqueries = new ArrayList<>();
     new TreeMap<>(rowsByPeer)
@@ -153,6 +163,8 @@ final class FakeNetwork implements Dispatcher {
     selections.add(selection);
     List<SubqueryResult> results =
         subqueries.stream().map(subquery -> evaluateSubquery(subquery, selection)).toList();
+    overflowCount +=
+        results.stream().filter(result -> result.failure() == UnreachedReason.ROW_LIMIT).count();
     shippedRowCount += results.stream().mapToInt(result -> result.rows().size()).sum();
     return subqueries.stream().anyMatch(subquery -> stalledPeers.contains(subquery.peer()))
         ? new CompletableFuture<List<SubqueryResult>>()

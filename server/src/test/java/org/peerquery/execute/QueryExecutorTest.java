@@ -112,6 +112,58 @@ final class QueryExecutorTest {
   }
 
   @Test
+  void codeOfALookupTableDoesNotSelectTheRowsOfAllPeers() {
+    RootGoal codes = network.addRoot(2, Map.of("peer0", List.of(createRow("letter", "L"))));
+    RootGoal letters =
+        addRootAtManyPeers(peer -> createRows(200, index -> createRow("L", 200L * peer + index)));
+    RootGoal senders = network.addRoot(2, Map.of("peer1", List.of(createRow("Goethe", 7L))));
+    Answer answer =
+        executeJoins(
+            ALL_ROWS,
+            createJoin(
+                List.of(
+                    createComponent(codes, 0, 1),
+                    createComponent(letters, 1, 2),
+                    createComponent(senders, 3, 2)),
+                List.of(createFilter(0, "letter"), createFilter(3, "Goethe")),
+                2));
+    assertThat(answer.isComplete()).isTrue();
+    assertThat(answer.rows()).containsExactly(createRow(7L));
+    assertThat(network.shippedRowCount).isEqualTo(3);
+    assertThat(network.overflowCount).isEqualTo(16);
+  }
+
+  @Test
+  void valueThatIsFrequentAtOnePeerSendsAnUnselectiveProbeOnlyToOneSample() {
+    RootGoal senders =
+        addRootAtManyPeers(
+            peer -> createRows(peer == 1 ? 200 : 1, index -> createRow("G", 200L * peer + index)));
+    RootGoal kinds =
+        addRootAtManyPeers(peer -> createRows(200, index -> createRow("L", 200L * peer + index)));
+    JoinPlan join =
+        createJoin(
+            List.of(createComponent(senders, 0, 1), createComponent(kinds, 2, 1)),
+            List.of(createFilter(0, "G"), createFilter(2, "L")),
+            1);
+    QueryExecutor executor = new QueryExecutor(network);
+    for (int queryCount = 1; queryCount <= 2; queryCount++) {
+      Answer answer =
+          executor.executeQuery(
+              "asker", ALL_ROWS, network.createPlan(List.of(join)), Deadline.afterMillis(60_000));
+      assertThat(answer.isComplete()).isTrue();
+      assertThat(answer.rows()).hasSize(299);
+      assertThat(network.shippedRowCount).isLessThanOrEqualTo(queryCount * 2 * 299 + 16);
+      assertThat(network.overflowCount).isEqualTo(16 + queryCount);
+    }
+  }
+
+  private RootGoal addRootAtManyPeers(IntFunction<List<Row>> rowFactory) {
+    Map<String, List<Row>> rowsByPeer = new HashMap<>();
+    IntStream.range(0, 100).forEach(peer -> rowsByPeer.put("peer" + peer, rowFactory.apply(peer)));
+    return network.addRoot(2, rowsByPeer);
+  }
+
+  @Test
   @Tag("exclusive")
   void stalledPeerUsesUpOnlyOneProbeOfAJoin() {
     Map<String, List<Row>> rows =
