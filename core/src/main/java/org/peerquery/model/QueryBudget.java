@@ -73,9 +73,9 @@ public final class QueryBudget {
     return coordinator.getRemainingMillis() < 3 * timeoutMillis / 5;
   }
 
-  /** Returns how long a query may wait for one permit before it is refused. */
+  /** Returns how long a query may wait for permits before it is refused. */
   public static long computeQueueMillis(Deadline coordinator) {
-    return coordinator.getRemainingMillis() / 3;
+    return coordinator.getRemainingMillis() / 2;
   }
 
   /** Reserves a quarter for execution, or up to half if that is needed to reach 400 ms. */

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.model.UnreachedReason;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -288,7 +289,7 @@ final class Coordinator implements AutoCloseable {
       permit.recordStart();
       dispatcher.prepareQuery();
       QueryReply reply = getPipeline().runQuery(call, view, deadline, permit, permit);
-      permit.recordAnswer();
+      permit.recordAnswer(reply.getJson().size(), reply.getCoverage().getUnreachedReasonsList().contains(UnreachedReason.OVERLOADED.getWireName()));
       return reply;
     }
   }

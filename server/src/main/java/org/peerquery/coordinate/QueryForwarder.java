@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.BulkQueryLimits;
+
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -65,7 +65,7 @@ final class QueryForwarder implements AutoCloseable {
   private final CoordinatorRanking ranking;
   private final CoordinatorHost host;
   private final QueryCounters counters;
-  private final BulkQueryLimits bulkLimits = new BulkQueryLimits(System::nanoTime);
+  
   private final ResponseWriter responseWriter = new ResponseWriter();
 
   /** Until when the latest refusal by a coordinator counts as evidence of overload. */
@@ -87,20 +87,9 @@ final class QueryForwarder implements AutoCloseable {
     this.counters = counters;
   }
 
-  /**
-   * Completes {@code response} by {@code deadline}, or returns false if {@link BulkQueryLimits}
-   * refuses it.
-   */
-  boolean forwardQuery(
-      QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
-    if (!bulkLimits.admitQuery(call.request().clientId(), call.body().sql())) {
-      return false;
-    }
-    var _ =
-        response.whenComplete(
-            (_, _) -> bulkLimits.recordEnd(call.request().clientId(), call.body().sql()));
+  /** Completes {@code response} by {@code deadline}. */
+  void forwardQuery(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
     new Route(call, deadline, response).sendAttempt();
-    return true;
   }
 
   @Override
@@ -178,14 +167,7 @@ final class QueryForwarder implements AutoCloseable {
               .thenCompose(
                   received -> {
                     recordDelay(target, received, System.nanoTime() - startNanos);
-                    bulkLimits.recordAnswer(
-                        call.request().clientId(),
-                        call.body().sql(),
-                        received.getJson().size(),
-                        received
-                            .getCoverage()
-                            .getUnreachedReasonsList()
-                            .contains(UnreachedReason.OVERLOADED.getWireName()));
+                    
                     return enforceDeadline(responseWriter.writeResponse(call, received, names));
                   })
               .whenComplete(

@@ -138,12 +138,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                 }
               });
       ranking.recordQuery();
-      if (!forwarder.forwardQuery(call, deadline, createOutcome(call, deadline, response))) {
-
-        throw new PeerQueryException(
-            ErrorCode.OVERLOADED,
-            "this token's concurrent queries with this SQL overload a member; retry later, or add a condition or LIMIT");
-      }
+      forwarder.forwardQuery(call, deadline, createOutcome(call, deadline, response));
       prober.refreshDistances();
     } catch (RuntimeException e) {
       response.completeExceptionally(e);

@@ -25,7 +25,7 @@ final class ResultCollector {
   /** Decoding allocates before the rows can be counted. Every result takes this many times more. */
   private static final int MIN_EXPANSION_FACTOR = 2;
 
-  /** The last tenth of the peers are stragglers once the others have waited this long for them. */
+  /** The last tenth of the asked peers are stragglers once they take this much longer. */
   private static final long STRAGGLER_DELAY_MILLIS = 100;
 
   private final @Nullable SubqueryResult[] results;
@@ -36,6 +36,7 @@ final class ResultCollector {
   private Runnable stragglerListener = () -> {};
   private @Nullable EventLoop timerLoop;
   private int pendingCount;
+  private int maxStragglerCount;
   private boolean isWatchingStragglers;
   private long reservedBytes;
   private @Nullable List<SubqueryResult> finalResults;
@@ -69,6 +70,7 @@ final class ResultCollector {
     eventLoop.execute(
         () -> {
           timerLoop = eventLoop;
+          maxStragglerCount = Math.max(1, pendingCount / 10);
           scheduleTask(expiry, deadline.getRemainingMillis());
           watchStragglers();
           dispatch.run();
@@ -141,7 +143,7 @@ final class ResultCollector {
   }
 
   private void watchStragglers() {
-    if (!isWatchingStragglers && pendingCount <= Math.max(1, results.length / 10)) {
+    if (!isWatchingStragglers && pendingCount <= maxStragglerCount) {
       isWatchingStragglers = true;
       scheduleTask(stragglerListener, STRAGGLER_DELAY_MILLIS);
     }

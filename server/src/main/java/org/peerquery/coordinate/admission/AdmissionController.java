@@ -1,47 +1,48 @@
 package org.peerquery.coordinate.admission;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.peerquery.execute.ExecutionPermit;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.rewrite.SearchScheduler;
-import org.peerquery.rewrite.search.CpuShare;
 
 /**
  * Decides which queries, searches and large merges a coordinator runs, queues or refuses.
  * Thread-safe.
  *
- * <p>A query does not count toward the {@link QueryLimit} while it waits for a search or only for
- * stragglers, so neither a new shape nor a weak member takes the permits of other queries. See
- * journal/admission.md.
+ * <p>A query needs a permit of its client's {@link ClientShares share}, and one within the {@link
+ * QueryLimit}. It holds neither while it waits for a plan or only for stragglers, so neither a new
+ * shape nor a weak member takes the permits of other queries. See journal/admission.md.
  */
 public final class AdmissionController {
-
-  private static final int MIN_SEARCH_LIMIT = 2;
-
-  /** A shorter search can run within one time slice on a saturated machine too. */
-  private static final long MIN_MEASURED_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
+  private static final int MIN_CORE_LIMIT = 2;
   private static final int MAX_IDLE_QUERY_COUNT = 8;
   private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final QueryLimit queryLimit = new QueryLimit(System::nanoTime);
-  private final FairSemaphore queries = new FairSemaphore(queryLimit::getLimit, 0.75);
-  private final Executor eventLoop;
+  /** Smaller answers never count as the cause of a member's overload. */
+  private static final int MIN_LARGE_ANSWER_BYTES = 16 << 10;
+
+  private final QueryLimit queryLimit;
+  private final ClientShares shares = new ClientShares(System::nanoTime);
+  private final FairSemaphore queries;
   private final FairSemaphore searches;
   private final FairSemaphore largeQueries;
-  private final int maxSearchLimit;
+  private final Executor eventLoop;
   private final Executor backgroundExecutor;
   private final Semaphore backgroundPermits;
-  private volatile int searchLimit;
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getGarbageCollectorMXBeans();
 
   /** Written under this object's lock. */
   private volatile double meanWaitNanos;
@@ -49,25 +50,34 @@ public final class AdmissionController {
   private long lastLagProbeNanos = System.nanoTime();
   private boolean isProbingLag;
 
-  /** Searches and large queries each take a core for up to seconds, so each get half the cores. */
   public AdmissionController(int coreCount, Executor backgroundExecutor, Executor eventLoop) {
+    this(coreCount, backgroundExecutor, eventLoop, new QueryLimit(System::nanoTime));
+  }
+
+  /** A search or a large query takes a core for up to seconds, so the cores limit those. */
+  AdmissionController(int coreCount, Executor backgroundExecutor, Executor eventLoop, QueryLimit queryLimit) {
+    this.queryLimit = queryLimit;
+    queries = createSemaphore(queryLimit::getLimit, 0.75, "more queries are arriving than the network can answer; retry later");
     this.eventLoop = eventLoop;
     this.backgroundExecutor = backgroundExecutor;
-    int limit = Math.max(MIN_SEARCH_LIMIT, coreCount / 2);
-    maxSearchLimit = limit;
     backgroundPermits = new Semaphore(Math.max(1, coreCount / 4));
-    searchLimit = limit;
-    searches = new FairSemaphore(this::getSearchLimit, 1);
-    largeQueries = new FairSemaphore(() -> limit, 0.5);
+    int searchLimit = Math.max(MIN_CORE_LIMIT, 3 * coreCount / 4);
+    searches =
+        createSemaphore(
+            () -> Math.min(searchLimit, queryLimit.getLagLimit()),
+            0.75,
+            "more queries of new shapes are arriving than can be planned; retry later");
+    largeQueries =
+        createSemaphore(
+            () -> Math.max(MIN_CORE_LIMIT, coreCount / 2),
+            0.5,
+            "other queries with many rows are running; retry later, or add a condition or LIMIT");
   }
 
   /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
   public CompletableFuture<Permit> admitQuery(String asker, long clientId, Deadline deadline) {
-    long arrivalNanos = System.nanoTime();
     probeLag();
-    return queries
-        .acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline))
-        .thenApply(_ -> new Permit(asker, clientId, deadline, arrivalNanos));
+    return new Permit(asker, clientId, deadline).acquirePermits();
   }
 
   /** Returns how long the queries of about the last 2 s have waited for a permit or a core. */
@@ -80,23 +90,13 @@ public final class AdmissionController {
     return searches.getRunningCount() == 0 && queries.getRunningCount() < MAX_IDLE_QUERY_COUNT;
   }
 
-  int getSearchLimit() {
-    return searchLimit;
+  private static FairSemaphore createSemaphore(
+      IntSupplier limit, double askerShare, String refusalMessage) {
+    return new FairSemaphore(
+        limit, askerShare, FairSemaphore.createRefusal(refusalMessage), System::nanoTime);
   }
 
-  /**
-   * Halves the search limit, down to a quarter of its maximum, if a search had to share its core,
-   * and otherwise raises it by one. More searches than cores finish none in time, and keep the
-   * event loop and the collector from running.
-   */
-  synchronized void recordSearchShare(double cpuShare) {
-    if (cpuShare < CpuShare.CONTENDED) {
-      searchLimit = Math.max(Math.max(MIN_SEARCH_LIMIT, maxSearchLimit / 4), searchLimit / 2);
-    } else if (cpuShare >= CpuShare.UNCONTENDED) {
-      searchLimit = Math.min(maxSearchLimit, searchLimit + 1);
-    }
-  }
-
+  /** Omits the collector's pauses, after which a lower limit would only prolong the backlog. */
   private void probeLag() {
     long startNanos = System.nanoTime();
     synchronized (this) {
@@ -106,14 +106,26 @@ public final class AdmissionController {
       isProbingLag = true;
       lastLagProbeNanos = startNanos;
     }
+    long startPauseNanos = measurePauseNanos();
     eventLoop.execute(
         () -> {
-          queryLimit.recordLag(System.nanoTime() - startNanos, queries.getRunningCount());
+          long pauseNanos = measurePauseNanos() - startPauseNanos;
+          queryLimit.recordLag(
+              System.nanoTime() - startNanos - pauseNanos, queries.getRunningCount());
           synchronized (this) {
             isProbingLag = false;
           }
           queries.grantPermits();
+          searches.grantPermits();
         });
+  }
+
+  private long measurePauseNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        collectors.stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
   }
 
   /** Averages over the answers of about 2 s. */
@@ -122,65 +134,102 @@ public final class AdmissionController {
         meanWaitNanos + (waitNanos - meanWaitNanos) / (1 + 2 * queryLimit.getAnswerRate());
   }
 
-  /** The right of one query to run. Confined to the query's thread. */
+  /** The right of one query to run. Confined to the query's thread once it is granted. */
   public final class Permit implements SearchScheduler, ExecutionPermit, AutoCloseable {
     private final String asker;
     private final long clientId;
     private final Deadline deadline;
-    private final long grantNanos = System.nanoTime();
+    private final long maxWaitMillis;
+    private final ClientShares.Share share;
+
+    /** When the query last began to wait for its permits, or got them. */
+    private long changeNanos = System.nanoTime();
+
+    /** Omits the wait for the client's share, which says nothing about this coordinator. */
     private long waitNanos;
+
+    private long shareWaitNanos;
+    private long heldNanos;
     private boolean isSuspended;
-    private boolean isStraggling;
+    private boolean holdsShare = true;
     private boolean hasSearched;
     private boolean isLarge;
     private boolean holdsLargePermit;
 
-    private Permit(String asker, long clientId, Deadline deadline, long arrivalNanos) {
-      waitNanos = grantNanos - arrivalNanos;
+    private Permit(String asker, long clientId, Deadline deadline) {
       this.asker = asker;
       this.clientId = clientId;
       this.deadline = deadline;
+      maxWaitMillis = QueryBudget.computeQueueMillis(deadline);
+      share = shares.addQuery(asker, clientId);
+    }
+
+    private CompletableFuture<Permit> acquirePermits() {
+      return share
+          .permits
+          .acquirePermit(asker, clientId, maxWaitMillis)
+          .thenCompose(
+              _ -> {
+                shareWaitNanos = measureInterval();
+                return queries
+                    .acquirePermit(asker, clientId, computeWaitMillis())
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure != null) {
+                            share.permits.releasePermit(asker);
+                          }
+                        });
+              })
+          .whenComplete(
+              (_, failure) -> {
+                waitNanos = measureInterval();
+                if (failure != null) {
+                  share.removeQuery();
+                }
+              })
+          .thenApply(_ -> this);
     }
 
     /** Records that the query's thread has got a core. */
     public void recordStart() {
-      long delayNanos = System.nanoTime() - grantNanos;
+      long delayNanos = measureInterval();
       waitNanos += delayNanos;
       queryLimit.recordStartDelay(delayNanos);
     }
 
-    public void recordAnswer() {
+    public void recordAnswer(int byteCount, boolean hasOverloadedPeer) {
       queryLimit.recordAnswer();
+      share.recordAnswer(
+          heldNanos + (isSuspended ? 0 : measureInterval()),
+          queryLimit.isContended(),
+          hasOverloadedPeer && byteCount >= MIN_LARGE_ANSWER_BYTES);
     }
 
     /** A query resumes without waiting, because its work so far would be lost by a refusal. */
     @Override
     public void setSuspended(boolean suspends) {
-      if (suspends != isStraggling) {
-        isStraggling = suspends;
-        queryLimit.addStragglingCount(suspends ? 1 : -1);
+      if (suspends == isSuspended) {
+        return;
       }
-      setPermitReleased(suspends);
-    }
-
-    private void setPermitReleased(boolean suspends) {
-      if (suspends != isSuspended) {
-        isSuspended = suspends;
-        if (suspends) {
-          queries.releasePermit(asker);
-        } else {
-          queries.forcePermit(asker);
-          if (isLarge && !holdsLargePermit) {
-            largeQueries.forcePermit(asker);
-            holdsLargePermit = true;
-          }
+      isSuspended = suspends;
+      long intervalNanos = measureInterval();
+      if (suspends) {
+        heldNanos += intervalNanos;
+        queries.releasePermit(asker);
+        setShareHeld(share.overloadsMember());
+      } else {
+        queries.forcePermit(asker);
+        setShareHeld(true);
+        if (isLarge && !holdsLargePermit) {
+          largeQueries.forcePermit(asker);
+          holdsLargePermit = true;
         }
       }
     }
 
     @Override
     public void recordCacheMiss() {
-      setPermitReleased(true);
+      setSuspended(true);
     }
 
     /** Only the first search of a query waits. */
@@ -191,20 +240,15 @@ public final class AdmissionController {
       } else {
         long startNanos = System.nanoTime();
         try {
-          awaitPermit(
-              searches, "more queries of new shapes are arriving than can be planned; retry later");
+          awaitPermit(searches, computeWaitMillis());
         } finally {
           waitNanos += System.nanoTime() - startNanos;
         }
         hasSearched = true;
       }
-      CpuShare cpu = new CpuShare();
       try {
         return search.get();
       } finally {
-        if (cpu.getElapsedNanos() >= MIN_MEASURED_SEARCH_NANOS) {
-          recordSearchShare(cpu.measureShare());
-        }
         searches.releasePermit(asker);
       }
     }
@@ -231,9 +275,7 @@ public final class AdmissionController {
     @Override
     public void acquireLargePermit() {
       if (!isLarge) {
-        awaitPermit(
-            largeQueries,
-            "other queries with many rows are running; retry later, or add a condition or LIMIT");
+        awaitPermit(largeQueries, QueryBudget.computeQueueMillis(deadline));
         isLarge = true;
         holdsLargePermit = true;
       }
@@ -251,18 +293,47 @@ public final class AdmissionController {
     public void close() {
       recordWait(waitNanos);
       probeLag();
-      if (isStraggling) {
-        setSuspended(false);
+      setShareHeld(true);
+      share.removeQuery();
+      if (!isSuspended) {
+        queries.releasePermit(asker);
       }
-      setPermitReleased(true);
+      share.permits.releasePermit(asker);
       suspendLargePermit();
     }
 
-    private void awaitPermit(FairSemaphore queue, String refusalMessage) {
+    private void setShareHeld(boolean holds) {
+      if (holds != holdsShare) {
+        holdsShare = holds;
+        share.addSuspendedCount(holds ? -1 : 1);
+        if (holds) {
+          share.permits.forcePermit(asker);
+        } else {
+          share.permits.releasePermit(asker);
+        }
+      }
+    }
+
+    /** The queues before a query's execution share one budget. */
+    private long computeWaitMillis() {
+      return Math.clamp(
+          maxWaitMillis - TimeUnit.NANOSECONDS.toMillis(shareWaitNanos + waitNanos),
+          0,
+          QueryBudget.computeQueueMillis(deadline));
+    }
+
+    /** Returns the time since the last call. */
+    private long measureInterval() {
+      long startNanos = changeNanos;
+      changeNanos = System.nanoTime();
+      return changeNanos - startNanos;
+    }
+
+    private void awaitPermit(FairSemaphore queue, long timeoutMillis) {
       try {
-        queue.acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline)).join();
+        queue.acquirePermit(asker, clientId, timeoutMillis).join();
       } catch (CompletionException e) {
-        throw new PeerQueryException(ErrorCode.OVERLOADED, refusalMessage, e);
+        throw e.getCause() instanceof PeerQueryException refusal ? refusal : e;
       }
     }
   }

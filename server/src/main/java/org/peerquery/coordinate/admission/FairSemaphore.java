@@ -1,14 +1,15 @@
 package org.peerquery.coordinate.admission;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
 import org.peerquery.model.ErrorCode;
@@ -18,41 +19,52 @@ import org.peerquery.model.PeerQueryException;
 /**
  * A semaphore with a variable limit, whose waiters are served fairly among askers. Thread-safe.
  *
- * <p>A long queue absorbs a burst, such as the queries that pile up until a silent peer is
- * detected. A queue that has not emptied for a second means overload, and is then kept short until
- * a second has passed without a refusal. So the excess is refused on arrival, and the admitted
- * queries keep the time that they need. A free slot goes to the asker with the fewest running
- * queries.
+ * <p>It queues whatever it expects to serve in time, so a burst or a pause causes no refusal, and
+ * refuses the rest on arrival. The more it has refused lately, the shorter it keeps the queue,
+ * which leaves the admitted queries the time that they need.
  */
 final class FairSemaphore {
-  static final int BURST_QUEUE_LENGTH = 512;
-  static final int MIN_OVERLOAD_QUEUE_LENGTH = 16;
-  private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final int MAX_QUEUE_LENGTH = 512;
 
-  /** While queries are being refused, a waiter gets only this fraction of its usual time. */
-  private static final int OVERLOAD_WAIT_DIVISOR = 4;
+  private static final double HOLD_TIME_WEIGHT = 1.0 / 128;
+  private static final double REFUSAL_WEIGHT = 1.0 / 64;
 
-  /** Shared and already wrapped, because stack traces would be most of a refusal's cost. */
-  @SuppressWarnings("StaticAssignmentOfThrowable")
-  private static final CompletionException REFUSAL =
-      new CompletionException(
-          new PeerQueryException(
-              ErrorCode.OVERLOADED,
-              "more queries are arriving than the network can answer; retry later"));
+  /** The share of its time that a waiter gets while half of the arrivals are refused. */
+  private static final double MIN_WAIT_SHARE = 1.0 / 8;
+
+  private record Waiter(
+      String asker, String client, long urgentNanos, CompletableFuture<Boolean> grant) {}
 
   private final IntSupplier limit;
   private final double askerShare;
+  private final CompletionException refusal;
+  private final LongSupplier nanoClock;
   private final Map<String, Integer> runningCounts = new HashMap<>();
-  private final FairQueue<CompletableFuture<Boolean>> waiters = new FairQueue<>();
+  private final FairQueue<Waiter> waiters = new FairQueue<>();
+  private final SequencedSet<Waiter> waitersByAge = new LinkedHashSet<>();
   private int runningCount;
-  private long queueStartNanos;
-  private long overloadEndNanos = System.nanoTime();
+
+  // Moving sums, whose quotient is the mean time for which a permit is held.
+  private double heldNanos;
+  private double grantCount;
+  private long lastChangeNanos;
+
+  private double refusedShare;
   private boolean isGranting;
+  private boolean wasLastGrantUrgent;
 
   /** One asker gets at most {@code askerShare} of {@code limit}. */
-  FairSemaphore(IntSupplier limit, double askerShare) {
+  FairSemaphore(
+      IntSupplier limit, double askerShare, CompletionException refusal, LongSupplier nanoClock) {
     this.limit = limit;
     this.askerShare = askerShare;
+    this.refusal = refusal;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Returns a failure to share, because stack traces would be most of a refusal's cost. */
+  static CompletionException createRefusal(String message) {
+    return new CompletionException(new PeerQueryException(ErrorCode.OVERLOADED, message));
   }
 
   synchronized int getRunningCount() {
@@ -61,53 +73,56 @@ final class FairSemaphore {
 
   /** Takes a permit even if that exceeds the limit. */
   synchronized void forcePermit(String asker) {
+    updateHeldTime();
     runningCount++;
     runningCounts.merge(asker, 1, Integer::sum);
   }
 
   /**
-   * Completes once {@code asker} has a permit, or fails with {@code OVERLOADED} if none is free by
-   * {@code maxWaitMillis}.
+   * Completes once {@code asker} has a permit, or fails with {@code OVERLOADED} if none will be
+   * free by {@code maxWaitMillis}.
    */
   CompletableFuture<Boolean> acquirePermit(String asker, long clientId, long maxWaitMillis) {
-    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
-    List<CompletableFuture<Boolean>> refused = new ArrayList<>();
-    String client;
-    long waitMillis;
+    Waiter waiter;
+    Waiter excess = null;
+    long timeoutNanos;
     synchronized (this) {
-      if (canRun(asker)) {
-        forcePermit(asker);
+      refusedShare *= 1 - REFUSAL_WEIGHT;
+      if (canRun(asker) && !waiters.getPeers().contains(asker)) {
+        recordGrant(asker);
         return CompletableFuture.completedFuture(true);
       }
-      long nowNanos = System.nanoTime();
-      if (waiters.isEmpty()) {
-        queueStartNanos = nowNanos;
+      long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
+      double allowedNanos = maxWaitNanos * Math.max(MIN_WAIT_SHARE, 1 - 2 * refusedShare);
+      timeoutNanos = (long) Math.min(maxWaitNanos, 2 * allowedNanos);
+      waiter =
+          new Waiter(
+              asker,
+              Askers.formatAsker(asker, clientId),
+              nanoClock.getAsLong() + timeoutNanos / 2,
+              new CompletableFuture<>());
+      boolean isFull = waiters.getSize() >= MAX_QUEUE_LENGTH || estimateWaitNanos() > allowedNanos;
+      waiters.addElement(waiter.client(), waiter);
+      waitersByAge.add(waiter);
+      if (isFull) {
+        excess = waiters.removeExcess(waiter.client());
+        recordRefusal(excess);
       }
-      client = Askers.formatAsker(asker, clientId);
-      waiters.addElement(client, waiter);
-      boolean isOverloaded = nowNanos - queueStartNanos > BURST_NANOS || isRefusing();
-      int maxLength =
-          isOverloaded
-              ? Math.max(MIN_OVERLOAD_QUEUE_LENGTH, limit.getAsInt() / 4)
-              : BURST_QUEUE_LENGTH;
-      if (isOverloaded && waiters.getSize() > maxLength) {
-        overloadEndNanos = nowNanos + BURST_NANOS;
-      }
-      while (waiters.getSize() > maxLength) {
-        refused.add(waiters.removeExcess(client));
-      }
-      waitMillis = isRefusing() ? maxWaitMillis / OVERLOAD_WAIT_DIVISOR : maxWaitMillis;
     }
-    refused.forEach(each -> each.completeExceptionally(REFUSAL));
-    if (!waiter.isDone()) {
-      CompletableFuture.delayedExecutor(waitMillis, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> expireWaiter(client, waiter));
+    if (excess != null) {
+      excess.grant().completeExceptionally(refusal);
     }
-    return waiter;
+    grantPermits();
+    if (!waiter.grant().isDone()) {
+      CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> expireWaiter(waiter));
+    }
+    return waiter.grant();
   }
 
   void releasePermit(String asker) {
     synchronized (this) {
+      updateHeldTime();
       runningCount--;
       runningCounts.computeIfPresent(asker, (_, count) -> count == 1 ? null : count - 1);
     }
@@ -123,40 +138,74 @@ final class FairSemaphore {
       }
       isGranting = true;
     }
-    for (var waiter = takeWaiter(); waiter != null; waiter = takeWaiter()) {
-      waiter.complete(true);
+    for (Waiter waiter = takeWaiter(); waiter != null; waiter = takeWaiter()) {
+      waiter.grant().complete(true);
     }
   }
 
-  /** Returns the next waiter with its permit taken, or null if none may start. */
-  private synchronized @Nullable CompletableFuture<Boolean> takeWaiter() {
+  /**
+   * Returns the next waiter with its permit taken, or null if none may start. That is one of the
+   * asker with the fewest running queries. Every second permit can instead go to the oldest waiter,
+   * since a busy asker would otherwise wait until a whole burst has been served.
+   */
+  private synchronized @Nullable Waiter takeWaiter() {
     String asker =
-        waiters.getPeers().stream()
-            .min(Comparator.comparingInt(this::getAskerRunningCount))
-            .filter(this::canRun)
-            .orElse(null);
+        runningCount >= limit.getAsInt()
+            ? null
+            : waiters.getPeers().stream()
+                .min(Comparator.comparingInt(this::getAskerRunningCount))
+                .filter(this::canRun)
+                .orElse(null);
     if (asker == null) {
       isGranting = false;
       return null;
     }
-    forcePermit(asker);
-    return waiters.removeNext(asker);
+    Waiter next = waitersByAge.getFirst();
+    wasLastGrantUrgent =
+        !wasLastGrantUrgent
+            && nanoClock.getAsLong() - next.urgentNanos() > 0
+            && canRun(next.asker());
+    if (wasLastGrantUrgent) {
+      waiters.removeElement(next.client(), next);
+    } else {
+      next = waiters.removeNext(asker);
+    }
+    waitersByAge.remove(next);
+    recordGrant(next.asker());
+    return next;
   }
 
-  private void expireWaiter(String client, CompletableFuture<Boolean> waiter) {
+  private void expireWaiter(Waiter waiter) {
     synchronized (this) {
-      if (!waiters.removeElement(client, waiter)) {
+      if (!waiters.removeElement(waiter.client(), waiter)) {
         return;
       }
-      if (isRefusing()) {
-        overloadEndNanos = System.nanoTime() + BURST_NANOS;
-      }
+      recordRefusal(waiter);
     }
-    waiter.completeExceptionally(REFUSAL);
+    waiter.grant().completeExceptionally(refusal);
   }
 
-  private boolean isRefusing() {
-    return System.nanoTime() - overloadEndNanos < 0;
+  /** Returns how long it takes to serve the waiters, by Little's law. */
+  private double estimateWaitNanos() {
+    updateHeldTime();
+    return waiters.getSize() * heldNanos / Math.max(1, grantCount) / Math.max(1, runningCount);
+  }
+
+  private void updateHeldTime() {
+    long nowNanos = nanoClock.getAsLong();
+    heldNanos += (double) runningCount * (nowNanos - lastChangeNanos);
+    lastChangeNanos = nowNanos;
+  }
+
+  private void recordGrant(String asker) {
+    forcePermit(asker);
+    heldNanos *= 1 - HOLD_TIME_WEIGHT;
+    grantCount = grantCount * (1 - HOLD_TIME_WEIGHT) + 1;
+  }
+
+  private void recordRefusal(Waiter waiter) {
+    waitersByAge.remove(waiter);
+    refusedShare += REFUSAL_WEIGHT;
   }
 
   private boolean canRun(String asker) {

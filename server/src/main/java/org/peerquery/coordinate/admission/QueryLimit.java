@@ -19,11 +19,15 @@ final class QueryLimit {
   private static final double TARGET_LATENCY_SECONDS = 1;
   private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
 
-  /** The target for the queries that run or wait for stragglers, while the cores are saturated. */
-  private static final double STRAGGLING_TARGET_LATENCY_SECONDS = 0.75;
+  
 
   private static final long THROUGHPUT_WINDOW_SECONDS = 2;
   private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final double CONTENDED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A longer delay is probably a pause of the process. */
+  private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final double START_DELAY_WEIGHT = 1.0 / 32;
   private static final long IDLE_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -34,29 +38,27 @@ final class QueryLimit {
   private double startDelayNanos;
   private double lagLimit = MAX_LIMIT;
   private boolean wasLagging;
-  private int stragglingCount;
+  
 
   QueryLimit(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     lastAnswerNanos = nanoClock.getAsLong();
   }
 
-  /**
-   * On saturated cores, the peers that seem to be stragglers may only be short of CPU time, so the
-   * queries that wait for them count too.
-   */
   synchronized int getLimit() {
-    int limit =
+    return Math.min(getLagLimit(),
         startDelayNanos < SATURATED_START_DELAY_NANOS
             ? computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT)
-            : Math.min(
-                computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT),
-                computeLimit(STRAGGLING_TARGET_LATENCY_SECONDS, MIN_LIMIT) - stragglingCount);
-    return Math.clamp(limit, 1, (int) lagLimit);
+            : computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT));
   }
 
-  synchronized void addStragglingCount(int change) {
-    stragglingCount += change;
+  synchronized int getLagLimit() {
+    return (int) lagLimit;
+  }
+
+  /** Returns whether more work would lengthen other queries noticeably. */
+  synchronized boolean isContended() {
+    return startDelayNanos >= CONTENDED_START_DELAY_NANOS;
   }
 
   /** A query that fails does not count, since failures are quickest under overload. */
@@ -67,7 +69,7 @@ final class QueryLimit {
 
   /** Records how long a query's thread waited for a core. */
   synchronized void recordStartDelay(long delayNanos) {
-    startDelayNanos += START_DELAY_WEIGHT * (delayNanos - startDelayNanos);
+    startDelayNanos += START_DELAY_WEIGHT * (Math.min(MAX_START_DELAY_NANOS, delayNanos) - startDelayNanos);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate.admission;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -24,19 +25,10 @@ final class AdmissionControllerTest {
   private static final int ASKER_LIMIT = 3 * LIMIT / 4;
 
   private final List<Runnable> backgroundTasks = new ArrayList<>();
-  private final AdmissionController admission =
-      new AdmissionController(1, backgroundTasks::add, Runnable::run);
+  private final QueryLimit queryLimit = new QueryLimit(System::nanoTime);
+ private final AdmissionController admission = new AdmissionController(1, backgroundTasks::add, Runnable::run, queryLimit);
 
-  @Test
-  void limitsSearchesToTheCoresThatTheyGet() {
-    AdmissionController shared = new AdmissionController(32, backgroundTasks::add, Runnable::run);
-    shared.recordSearchShare(0.3);
-    assertThat(shared.getSearchLimit()).isEqualTo(8);
-    List.of(0.1, 0.5, 0.2, 0.7).forEach(shared::recordSearchShare);
-    assertThat(shared.getSearchLimit()).isEqualTo(4);
-    Collections.nCopies(20, 0.95).forEach(shared::recordSearchShare);
-    assertThat(shared.getSearchLimit()).isEqualTo(16);
-  }
+  
 
   @Test
   void runsOneBackgroundSearchAtATime() {
@@ -63,17 +55,12 @@ final class AdmissionControllerTest {
   }
 
   @Test
-  void standingQueueIsCutShortAndDrains() {
-    List<CompletableFuture<Permit>> permits = new ArrayList<>(admitQueries("bonn", 200));
-    waitUntil(
-        "the queue is cut",
-        () -> {
-          permits.addAll(admitQueries("bonn", 1));
-          return permits.get(199).isCompletedExceptionally();
-        });
-    assertThat(permits.stream().filter(permit -> !permit.isDone())).hasSize(LIMIT / 4);
-    permits.subList(0, ASKER_LIMIT + LIMIT / 4).forEach(permit -> permit.join().close());
-    assertThat(admitQueries("bonn", 1).getFirst()).isCompleted();
+  void queriesThatWaitForASlowMemberCauseNoRefusalOnSaturatedCores() {
+    for (int index = 0; index < 4 * QueryLimit.MAX_LIMIT; index++) {
+      queryLimit.recordStartDelay(TimeUnit.SECONDS.toNanos(1));
+      admitAtOnce("peer" + index % 3).setSuspended(true);
+    }
+    assertThat(queryLimit.getLimit()).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
   }
 
   @Test
@@ -85,8 +72,8 @@ final class AdmissionControllerTest {
     }
     assertThat(admission.isNearlyIdle()).isTrue();
     suspended.forEach(permit -> permit.setSuspended(false));
-    assertRefused(() -> admitAtOnce("jena"));
-    suspended.forEach(Permit::close);
+    assertThat(admitQueries("jena", 1).getFirst()).isNotDone();
+ suspended.forEach(Permit::close);
     assertThat(admission.isNearlyIdle()).isTrue();
   }
 
@@ -151,23 +138,7 @@ final class AdmissionControllerTest {
     assertThat(plan).isEqualTo("plan");
   }
 
-  @Test
-  void clientsOfOneAskerTakeTurnsInAFullQueue() {
-    FairSemaphore queue = new FairSemaphore(() -> 1, 1);
-    var greedy =
-        Stream.generate(() -> queue.acquirePermit("bonn", 1, 600_000))
-            .limit(1 + FairSemaphore.BURST_QUEUE_LENGTH)
-            .toList();
-    var modest = queue.acquirePermit("bonn", 2, 600_000);
-    assertThat(greedy.getLast()).isCompletedExceptionally();
-    assertThat(modest).isNotDone();
-
-    IntStream.range(0, 3).forEach(_ -> queue.releasePermit("bonn"));
-    assertThat(modest).isCompletedWithValue(true);
-    assertThat(greedy.get(3)).isNotDone();
-    queue.releasePermit("bonn");
-    assertThat(greedy.get(3)).isCompletedWithValue(true);
-  }
+  
 
   @Test
   void oversizedRequestRunsAloneBesideSmallOnes() {
@@ -187,7 +158,7 @@ final class AdmissionControllerTest {
   }
 
   private List<CompletableFuture<Permit>> admitQueries(String asker, int count) {
-    return Stream.generate(() -> admission.admitQuery(asker, 0, Deadline.afterMillis(600_000)))
+    return Stream.generate(() -> admission.admitQuery(asker, 0, Deadline.afterMillis(Integer.MAX_VALUE)))
         .limit(count)
         .toList();
   }

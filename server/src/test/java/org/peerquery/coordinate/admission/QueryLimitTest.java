@@ -25,13 +25,9 @@ final class QueryLimitTest {
   }
 
   @Test
-  void stragglersCountOnlyOnSaturatedCores() {
-    limit.addStragglingCount(QueryLimit.MIN_LIMIT - 3);
+  void onePauseIsNoSaturation() {
+    limit.recordStartDelay(LONG_LAG_NANOS);
     assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
-    saturateCores();
-    assertThat(limit.getLimit()).isEqualTo(3);
-    limit.addStragglingCount(100);
-    assertThat(limit.getLimit()).isEqualTo(1);
   }
 
   @Test
