@@ -1,5 +1,18 @@
 package org.peerquery.cluster;
 
+import static org.peerquery.Polling.waitUntil;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.Json;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.sql.Statement;
+import java.sql.Connection;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +36,11 @@ import org.peerquery.storage.SqliteFixture;
 class RoleOutageTest {
   private static final String SQL = "SELECT title FROM item";
 
-  @TempDir Path directory;
+  private static final int QUERIES_PER_POLL = 20;
+ private static final int MAX_QUERY_COUNT = 2_000;
+ private static final int EDITOR_COUNT = 8;
+
+ @TempDir Path directory;
 
   @Test
   void staleAnswerOmitsTheRowsThatWereWithdrawnAfterItsVersion() throws Exception {
@@ -61,7 +78,7 @@ class RoleOutageTest {
   }
 
   @Test
-  void restartOfOneCoordinatorAfterAnotherFailsNoQuery() throws Exception {
+  void rollingRestartFailsNoQueryAndTheLossOfAllCoordinatorsHeals() throws Exception {
     try (TestCluster cluster = startCluster(2)) {
       AtomicBoolean isDone = new AtomicBoolean();
       FutureTask<Integer> load =
@@ -75,18 +92,97 @@ class RoleOutageTest {
               });
       Thread.ofPlatform().daemon().start(load);
       try {
-        for (String coordinator : List.of("b", "c")) {
-          cluster.stopPeer(coordinator);
-          cluster.startPeer(coordinator);
-        }
+        for (String name : List.of("b", "c", "d")) { cluster.stopPeer(name); cluster.startPeer(name); }
       } finally {
         isDone.set(true);
       }
       assertThat(load.get()).isPositive();
+
+      cluster.killPeer("b");
+      cluster.killPeer("c");
+      assertThat(runQuery(cluster, 0).path("rows")).hasSize(5);
+    }
+  }
+
+  @Test
+  void floodsOfQueriesAndEditsBlockNobodyElse() throws Exception {
+    try (TestCluster cluster = startCluster(2, Set.of("d", "e"));
+        ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertExcessQueriesAreRefused(cluster, senders);
+      assertInvitationOvertakesEdits(cluster, senders);
+    }
+  }
+
+  /** The queries wait for the paused live member, so they pile up until one is refused. */
+  private static void assertExcessQueriesAreRefused(TestCluster cluster, ExecutorService senders)
+      throws Exception {
+    PeerClient asker = cluster.getClient("e");
+    String body = Json.MAPPER.writeValueAsString(Map.of("sql", SQL, "timeout_ms", 600_000));
+    ProcessHandle member = ProcessHandle.of(cluster.getPeer("d").pid()).orElseThrow();
+    List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+    CompletableFuture<HttpResponse<String>> refusal = new CompletableFuture<>();
+    assertThat(runQuery(cluster, 0).path("rows")).hasSize(5);
+    PeerProcesses.sendSignal(member, "STOP");
+    try {
+      waitUntil("a query is refused", () -> {
+        for (int index = 0; index < QUERIES_PER_POLL && responses.size() < MAX_QUERY_COUNT; index++) {
+          responses.add(senders.submit(() -> {
+            HttpResponse<String> response = asker.sendRequest("POST", "/v1/query", body);
+            if (response.statusCode() == 429) {
+              refusal.complete(response);
+            }
+            return response;
+          }));
+        }
+        return refusal.isDone();
+      });
+    } finally {
+      PeerProcesses.sendSignal(member, "CONT");
+    }
+    assertThat(refusal.get().headers().firstValue("Retry-After")).isPresent();
+    for (Future<HttpResponse<String>> response : responses) {
+      assertThat(response.get().statusCode()).as(response.get().body()).isIn(200, 429);
+    }
+    waitUntil("the refusals end", () -> asker.sendRequest("POST", "/v1/query", body).body().contains("\"complete\""));
+  }
+
+  /** Each edit's check waits for the locked database, so the edits of all editors queue up. */
+  private static void assertInvitationOvertakesEdits(TestCluster cluster, ExecutorService senders)
+      throws Exception {
+    PeerClient editor = cluster.getClient("e");
+    AtomicInteger editCount = new AtomicInteger();
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (Connection database = SqliteFixture.openWriter(cluster.getNetwork().root().resolve("peers/d"));
+        Statement statement = database.createStatement()) {
+      statement.execute("PRAGMA locking_mode = EXCLUSIVE");
+      statement.execute("BEGIN EXCLUSIVE");
+      for (int index = 0; index < EDITOR_COUNT; index++) {
+        String name = "edit_" + index;
+        var _ = senders.submit(() -> {
+          while (!isDone.get()) {
+            editor.sendRequest("PUT", "/v1/mappings/" + name,
+                "INSERT INTO e.item SELECT title FROM d.item WHERE title <> '" + editCount + "'");
+            editCount.incrementAndGet();
+          }
+          return name;
+        });
+      }
+      waitUntil("the edits queue up", () -> editCount.get() >= 2);
+      waitUntil("an invitation overtakes half of the waiting edits", () -> {
+        int startCount = editCount.get();
+        cluster.getClient("a").postJson("/v1/invitations", Map.of("name", "guest_" + startCount));
+        return editCount.get() - startCount < EDITOR_COUNT / 2;
+      });
+    } finally {
+      isDone.set(true);
     }
   }
 
   private TestCluster startCluster(int coordinatorCount) throws Exception {
+    return startCluster(coordinatorCount, Set.of("e"));
+  }
+
+  private TestCluster startCluster(int coordinatorCount, Set<String> liveNames) throws Exception {
     SortedMap<String, CaseFile.Peer> peers = new TreeMap<>();
     SortedMap<String, String> mappings = new TreeMap<>();
     for (String name : List.of("a", "b", "c", "d", "e")) {
@@ -96,7 +192,7 @@ class RoleOutageTest {
           new CaseFile.Peer(
               "CREATE TABLE item (title TEXT); INSERT INTO item VALUES ('" + name + "');",
               "tables: [item]\n"
-                  + (isAsker ? "mirror_capacity: 1GB\n" : "publish: snapshot\nmirrors: [e]\n")));
+                  + (liveNames.contains(name) ? "mirror_capacity: 1GB\n" : "publish: snapshot\nmirrors: [e]\n")));
       if (!isAsker) {
         mappings.put("from_" + name, "INSERT INTO e.item SELECT title FROM " + name + ".item");
       }

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -163,12 +164,19 @@ final class QueryRouterTest {
   @Test
   void clientWhoseQueriesAllMissTheDeadlineIsThrottled() {
     asker.graphs.confirmation = new CompletableFuture<>();
-    List<CompletableFuture<QueryResponse>> responses =
-        Stream.generate(() -> submitBody(BODY.replace("60000", "1500"))).limit(200).toList();
-    waitUntil("the client is throttled", () -> asker.router.shedRequest(0));
+    AtomicBoolean wasThrottled = new AtomicBoolean();
+    List<CompletableFuture<ErrorCode>> codes =
+        Stream.generate(() -> submitBody(BODY.replace("60000", "3000")))
+            .limit(200)
+            .map(response -> response.handle((_, failure) -> {
+              // The throttle lasts 250 ms from a miss, which polling could overlook.
+              wasThrottled.compareAndSet(false, asker.router.shedRequest(0));
+              return QueryRouter.getErrorCode(failure);
+            }))
+            .toList();
+    assertThat(codes.stream().map(CompletableFuture::join)).containsOnly(ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(wasThrottled).isTrue();
     assertThat(asker.router.shedRequest(1)).isFalse();
-    waitUntil(
-        "all queries have ended", () -> responses.stream().allMatch(CompletableFuture::isDone));
     waitUntil("the throttle has ended", () -> !asker.router.shedRequest(0));
   }
 

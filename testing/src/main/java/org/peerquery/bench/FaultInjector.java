@@ -1,5 +1,7 @@
 package org.peerquery.bench;
 
+import java.util.function.Predicate;
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -64,16 +66,21 @@ final class FaultInjector {
     List.copyOf(activeFaults.keySet()).parallelStream().forEach(this::recoverPeer);
   }
 
-  /** Returns the largest hub, a relay and the registry leader, each with its description. */
+  /** Returns the largest hub, the registry leader, a coordinator and a relay, each with its description. */
   Map<Integer, String> findRolePeers() {
     Map<Integer, String> peers = new LinkedHashMap<>();
     peers.put(findLeader(), "registry leader");
     peers.merge(cluster.getTopology().largestHub(), "hub", (leader, hub) -> leader + " and " + hub);
-    cluster.listLivePeers(ClusterFile.Peer::relay).stream()
-        .filter(peer -> !peers.containsKey(peer))
-        .findFirst()
-        .ifPresent(peer -> peers.put(peer, "relay"));
+    addRolePeer(peers, ClusterFile.Peer::coordinator, "coordinator");
+    addRolePeer(peers, ClusterFile.Peer::relay, "relay");
     return peers;
+  }
+
+  /** Adds a holder of the role, unless one is among {@code peers}. */
+  private void addRolePeer(Map<Integer, String> peers, Predicate<ClusterFile.Peer> hasRole, String role) {
+    cluster.listLivePeers(hasRole).stream()
+        .max(Comparator.comparing(peers::containsKey))
+        .ifPresent(peer -> peers.merge(peer, role, (first, second) -> first + " and " + second));
   }
 
   private int findLeader() {

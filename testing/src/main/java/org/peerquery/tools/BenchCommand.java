@@ -124,7 +124,7 @@ final class BenchCommand extends ReportingCommand {
       names = "--role-fault",
       paramLabel = "kill|pause",
       description =
-          "Take down the largest hub, a relay and the registry leader, 5 s into the measurement.")
+          "Take down the largest hub, a coordinator, a relay and the registry leader, 5 s into the measurement.")
   private Scenario.@Nullable Fault roleFault;
 
   @Option(
