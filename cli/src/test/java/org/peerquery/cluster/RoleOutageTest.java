@@ -1,34 +1,34 @@
 package org.peerquery.cluster;
 
-import static org.peerquery.Polling.waitUntil;
-import org.peerquery.client.PeerClient;
-import org.peerquery.model.Json;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.sql.Statement;
-import java.sql.Connection;
-import java.net.http.HttpResponse;
-import java.util.ArrayList;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cli.CommandResult;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.Json;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.storage.SqliteFixture;
 
@@ -37,10 +37,10 @@ class RoleOutageTest {
   private static final String SQL = "SELECT title FROM item";
 
   private static final int QUERIES_PER_POLL = 20;
- private static final int MAX_QUERY_COUNT = 2_000;
- private static final int EDITOR_COUNT = 8;
+  private static final int MAX_QUERY_COUNT = 2_000;
+  private static final int EDITOR_COUNT = 8;
 
- @TempDir Path directory;
+  @TempDir Path directory;
 
   @Test
   void staleAnswerOmitsTheRowsThatWereWithdrawnAfterItsVersion() throws Exception {
@@ -92,7 +92,10 @@ class RoleOutageTest {
               });
       Thread.ofPlatform().daemon().start(load);
       try {
-        for (String name : List.of("b", "c", "d")) { cluster.stopPeer(name); cluster.startPeer(name); }
+        for (String name : List.of("b", "c", "d")) {
+          cluster.stopPeer(name);
+          cluster.startPeer(name);
+        }
       } finally {
         isDone.set(true);
       }
@@ -124,18 +127,25 @@ class RoleOutageTest {
     assertThat(runQuery(cluster, 0).path("rows")).hasSize(5);
     PeerProcesses.sendSignal(member, "STOP");
     try {
-      waitUntil("a query is refused", () -> {
-        for (int index = 0; index < QUERIES_PER_POLL && responses.size() < MAX_QUERY_COUNT; index++) {
-          responses.add(senders.submit(() -> {
-            HttpResponse<String> response = asker.sendRequest("POST", "/v1/query", body);
-            if (response.statusCode() == 429) {
-              refusal.complete(response);
+      waitUntil(
+          "a query is refused",
+          () -> {
+            for (int index = 0;
+                index < QUERIES_PER_POLL && responses.size() < MAX_QUERY_COUNT;
+                index++) {
+              responses.add(
+                  senders.submit(
+                      () -> {
+                        HttpResponse<String> response =
+                            asker.sendRequest("POST", "/v1/query", body);
+                        if (response.statusCode() == 429) {
+                          refusal.complete(response);
+                        }
+                        return response;
+                      }));
             }
-            return response;
-          }));
-        }
-        return refusal.isDone();
-      });
+            return refusal.isDone();
+          });
     } finally {
       PeerProcesses.sendSignal(member, "CONT");
     }
@@ -143,7 +153,9 @@ class RoleOutageTest {
     for (Future<HttpResponse<String>> response : responses) {
       assertThat(response.get().statusCode()).as(response.get().body()).isIn(200, 429);
     }
-    waitUntil("the refusals end", () -> asker.sendRequest("POST", "/v1/query", body).body().contains("\"complete\""));
+    waitUntil(
+        "the refusals end",
+        () -> asker.sendRequest("POST", "/v1/query", body).body().contains("\"complete\""));
   }
 
   /** Each edit's check waits for the locked database, so the edits of all editors queue up. */
@@ -152,27 +164,38 @@ class RoleOutageTest {
     PeerClient editor = cluster.getClient("e");
     AtomicInteger editCount = new AtomicInteger();
     AtomicBoolean isDone = new AtomicBoolean();
-    try (Connection database = SqliteFixture.openWriter(cluster.getNetwork().root().resolve("peers/d"));
+    try (Connection database =
+            SqliteFixture.openWriter(cluster.getNetwork().root().resolve("peers/d"));
         Statement statement = database.createStatement()) {
       statement.execute("PRAGMA locking_mode = EXCLUSIVE");
       statement.execute("BEGIN EXCLUSIVE");
       for (int index = 0; index < EDITOR_COUNT; index++) {
         String name = "edit_" + index;
-        var _ = senders.submit(() -> {
-          while (!isDone.get()) {
-            editor.sendRequest("PUT", "/v1/mappings/" + name,
-                "INSERT INTO e.item SELECT title FROM d.item WHERE title <> '" + editCount + "'");
-            editCount.incrementAndGet();
-          }
-          return name;
-        });
+        var _ =
+            senders.submit(
+                () -> {
+                  while (!isDone.get()) {
+                    editor.sendRequest(
+                        "PUT",
+                        "/v1/mappings/" + name,
+                        "INSERT INTO e.item SELECT title FROM d.item WHERE title <> '"
+                            + editCount
+                            + "'");
+                    editCount.incrementAndGet();
+                  }
+                  return name;
+                });
       }
       waitUntil("the edits queue up", () -> editCount.get() >= 2);
-      waitUntil("an invitation overtakes half of the waiting edits", () -> {
-        int startCount = editCount.get();
-        cluster.getClient("a").postJson("/v1/invitations", Map.of("name", "guest_" + startCount));
-        return editCount.get() - startCount < EDITOR_COUNT / 2;
-      });
+      waitUntil(
+          "an invitation overtakes half of the waiting edits",
+          () -> {
+            int startCount = editCount.get();
+            cluster
+                .getClient("a")
+                .postJson("/v1/invitations", Map.of("name", "guest_" + startCount));
+            return editCount.get() - startCount < EDITOR_COUNT / 2;
+          });
     } finally {
       isDone.set(true);
     }
@@ -192,7 +215,9 @@ class RoleOutageTest {
           new CaseFile.Peer(
               "CREATE TABLE item (title TEXT); INSERT INTO item VALUES ('" + name + "');",
               "tables: [item]\n"
-                  + (liveNames.contains(name) ? "mirror_capacity: 1GB\n" : "publish: snapshot\nmirrors: [e]\n")));
+                  + (liveNames.contains(name)
+                      ? "mirror_capacity: 1GB\n"
+                      : "publish: snapshot\nmirrors: [e]\n")));
       if (!isAsker) {
         mappings.put("from_" + name, "INSERT INTO e.item SELECT title FROM " + name + ".item");
       }

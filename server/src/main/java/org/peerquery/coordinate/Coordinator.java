@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.model.UnreachedReason;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,6 +16,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.Versions;
 import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.proto.ServiceProto.QueryReply;
@@ -289,7 +289,12 @@ final class Coordinator implements AutoCloseable {
       permit.recordStart();
       dispatcher.prepareQuery();
       QueryReply reply = getPipeline().runQuery(call, view, deadline, permit, permit);
-      permit.recordAnswer(reply.getJson().size(), reply.getCoverage().getUnreachedReasonsList().contains(UnreachedReason.OVERLOADED.getWireName()));
+      permit.recordAnswer(
+          reply.getJson().size(),
+          reply
+              .getCoverage()
+              .getUnreachedReasonsList()
+              .contains(UnreachedReason.OVERLOADED.getWireName()));
       return reply;
     }
   }

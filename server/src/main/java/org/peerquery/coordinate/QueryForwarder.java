@@ -7,12 +7,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
-
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Transport;
@@ -65,7 +63,7 @@ final class QueryForwarder implements AutoCloseable {
   private final CoordinatorRanking ranking;
   private final CoordinatorHost host;
   private final QueryCounters counters;
-  
+
   private final ResponseWriter responseWriter = new ResponseWriter();
 
   /** Until when the latest refusal by a coordinator counts as evidence of overload. */
@@ -167,7 +165,7 @@ final class QueryForwarder implements AutoCloseable {
               .thenCompose(
                   received -> {
                     recordDelay(target, received, System.nanoTime() - startNanos);
-                    
+
                     return enforceDeadline(responseWriter.writeResponse(call, received, names));
                   })
               .whenComplete(

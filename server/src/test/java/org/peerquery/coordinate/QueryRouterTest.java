@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -168,13 +168,17 @@ final class QueryRouterTest {
     List<CompletableFuture<ErrorCode>> codes =
         Stream.generate(() -> submitBody(BODY.replace("60000", "3000")))
             .limit(200)
-            .map(response -> response.handle((_, failure) -> {
-              // The throttle lasts 250 ms from a miss, which polling could overlook.
-              wasThrottled.compareAndSet(false, asker.router.shedRequest(0));
-              return QueryRouter.getErrorCode(failure);
-            }))
+            .map(
+                response ->
+                    response.handle(
+                        (_, failure) -> {
+                          // The throttle lasts 250 ms from a miss, which polling could overlook.
+                          wasThrottled.compareAndSet(false, asker.router.shedRequest(0));
+                          return QueryRouter.getErrorCode(failure);
+                        }))
             .toList();
-    assertThat(codes.stream().map(CompletableFuture::join)).containsOnly(ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(codes.stream().map(CompletableFuture::join))
+        .containsOnly(ErrorCode.DEADLINE_EXCEEDED);
     assertThat(wasThrottled).isTrue();
     assertThat(asker.router.shedRequest(1)).isFalse();
     waitUntil("the throttle has ended", () -> !asker.router.shedRequest(0));

@@ -31,7 +31,10 @@ import org.peerquery.model.PeerQueryException;
  * own schedule.
  */
 public final class Benchmark {
-  /** When a hub, a coordinator, a relay and the registry leader fail, counted from the end of the warm-up. */
+  /**
+   * When a hub, a coordinator, a relay and the registry leader fail, counted from the end of the
+   * warm-up.
+   */
   static final Duration ROLE_FAULT_OFFSET = Duration.ofSeconds(5);
 
   private final ClusterUnderTest cluster;

@@ -1,15 +1,15 @@
 package org.peerquery.bench;
 
-import java.util.function.Predicate;
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.peerquery.bench.Scenario.Fault;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.PeerProcesses;
@@ -66,7 +66,10 @@ final class FaultInjector {
     List.copyOf(activeFaults.keySet()).parallelStream().forEach(this::recoverPeer);
   }
 
-  /** Returns the largest hub, the registry leader, a coordinator and a relay, each with its description. */
+  /**
+   * Returns the largest hub, the registry leader, a coordinator and a relay, each with its
+   * description.
+   */
   Map<Integer, String> findRolePeers() {
     Map<Integer, String> peers = new LinkedHashMap<>();
     peers.put(findLeader(), "registry leader");
@@ -77,7 +80,8 @@ final class FaultInjector {
   }
 
   /** Adds a holder of the role, unless one is among {@code peers}. */
-  private void addRolePeer(Map<Integer, String> peers, Predicate<ClusterFile.Peer> hasRole, String role) {
+  private void addRolePeer(
+      Map<Integer, String> peers, Predicate<ClusterFile.Peer> hasRole, String role) {
     cluster.listLivePeers(hasRole).stream()
         .max(Comparator.comparing(peers::containsKey))
         .ifPresent(peer -> peers.merge(peer, role, (first, second) -> first + " and " + second));

@@ -17,7 +17,8 @@ import org.peerquery.bench.UsageMeter.PeerUsage;
  * wrongCount} and {@code sqlExecutionsPerPeerAndQuery} leave out the warm-up.
  *
  * @param neverSent the queries whose SQL text their peer had not sent before in this run
- * @param roleFaultMinute the 60 s from the failure of a hub, a coordinator, a relay and the registry leader
+ * @param roleFaultMinute the 60 s from the failure of a hub, a coordinator, a relay and the
+ *     registry leader
  * @param measuredPeerCount the peers whose CPU time or memory could be read
  * @param commitLatency that of the writes to the members' databases
  * @param publishLatency from the commit before a publish to its acknowledgement

@@ -20,7 +20,8 @@ import org.peerquery.model.PeerQueryException;
  * @param lateShare the share of the peers that reply {@code lateDelay} late
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
- * @param roleFault what happens to a hub, a coordinator, a relay and the registry leader at once, or null
+ * @param roleFault what happens to a hub, a coordinator, a relay and the registry leader at once,
+ *     or null
  * @param auditCount the most audits after a run on a query file
  */
 public record Scenario(

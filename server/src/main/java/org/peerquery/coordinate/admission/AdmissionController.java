@@ -55,9 +55,14 @@ public final class AdmissionController {
   }
 
   /** A search or a large query takes a core for up to seconds, so the cores limit those. */
-  AdmissionController(int coreCount, Executor backgroundExecutor, Executor eventLoop, QueryLimit queryLimit) {
+  AdmissionController(
+      int coreCount, Executor backgroundExecutor, Executor eventLoop, QueryLimit queryLimit) {
     this.queryLimit = queryLimit;
-    queries = createSemaphore(queryLimit::getLimit, 0.75, "more queries are arriving than the network can answer; retry later");
+    queries =
+        createSemaphore(
+            queryLimit::getLimit,
+            0.75,
+            "more queries are arriving than the network can answer; retry later");
     this.eventLoop = eventLoop;
     this.backgroundExecutor = backgroundExecutor;
     backgroundPermits = new Semaphore(Math.max(1, coreCount / 4));

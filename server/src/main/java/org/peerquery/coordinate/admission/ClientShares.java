@@ -24,8 +24,16 @@ final class ClientShares {
   static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final double MIN_COSTLY_LOG_RATIO = Math.log(6);
+
+  /** Bounds a sample, so that it takes three costly queries to make a client costly. */
+  private static final double MAX_LOG_RATIO = Math.log(24);
+
   private static final double CLIENT_COST_WEIGHT = 1.0 / 4;
-  private static final double USUAL_COST_WEIGHT = 1.0 / 128;
+
+  /** The usual cost follows a general slowdown sooner than any client's does. */
+  private static final double USUAL_COST_WEIGHT = 1.0 / 16;
+
+  private static final double COSTLY_SAMPLE_WEIGHT = 1.0 / 256;
 
   /** A query waits about this many times as long for a stalled member as it holds its permit. */
   private static final int SUSPENDED_QUERIES_PER_PERMIT = 8;
@@ -112,10 +120,13 @@ final class ClientShares {
       int runningCount = permits.getRunningCount();
       synchronized (ClientShares.this) {
         double logCost = Math.log(Math.max(1, costNanos));
-        if (!isCostly()) {
-          usualLogCost += Math.max(USUAL_COST_WEIGHT, 1.0 / ++sampleCount) * (logCost - usualLogCost);
-        }
-        logCostRatio += CLIENT_COST_WEIGHT * (logCost - usualLogCost - logCostRatio);
+        double logRatio = logCost - usualLogCost;
+        usualLogCost +=
+            logRatio
+                * Math.max(
+                    isCostly() ? COSTLY_SAMPLE_WEIGHT : USUAL_COST_WEIGHT, 1.0 / ++sampleCount);
+        logCostRatio +=
+            CLIENT_COST_WEIGHT * (Math.min(MAX_LOG_RATIO, logCost - usualLogCost) - logCostRatio);
         overloadCount = hasOverload ? Math.min(MIN_CONSECUTIVE_OVERLOADS, overloadCount + 1) : 0;
         boolean isCause =
             overloadCount == MIN_CONSECUTIVE_OVERLOADS || (hasOverload && overloadsMember());

@@ -19,8 +19,6 @@ final class QueryLimit {
   private static final double TARGET_LATENCY_SECONDS = 1;
   private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
 
-  
-
   private static final long THROUGHPUT_WINDOW_SECONDS = 2;
   private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final double CONTENDED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -38,7 +36,6 @@ final class QueryLimit {
   private double startDelayNanos;
   private double lagLimit = MAX_LIMIT;
   private boolean wasLagging;
-  
 
   QueryLimit(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -46,7 +43,8 @@ final class QueryLimit {
   }
 
   synchronized int getLimit() {
-    return Math.min(getLagLimit(),
+    return Math.min(
+        getLagLimit(),
         startDelayNanos < SATURATED_START_DELAY_NANOS
             ? computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT)
             : computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT));
@@ -69,7 +67,8 @@ final class QueryLimit {
 
   /** Records how long a query's thread waited for a core. */
   synchronized void recordStartDelay(long delayNanos) {
-    startDelayNanos += START_DELAY_WEIGHT * (Math.min(MAX_START_DELAY_NANOS, delayNanos) - startDelayNanos);
+    startDelayNanos +=
+        START_DELAY_WEIGHT * (Math.min(MAX_START_DELAY_NANOS, delayNanos) - startDelayNanos);
   }
 
   /**

@@ -1,16 +1,13 @@
 package org.peerquery.coordinate.admission;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.peerquery.Polling.waitUntil;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -26,9 +23,8 @@ final class AdmissionControllerTest {
 
   private final List<Runnable> backgroundTasks = new ArrayList<>();
   private final QueryLimit queryLimit = new QueryLimit(System::nanoTime);
- private final AdmissionController admission = new AdmissionController(1, backgroundTasks::add, Runnable::run, queryLimit);
-
-  
+  private final AdmissionController admission =
+      new AdmissionController(1, backgroundTasks::add, Runnable::run, queryLimit);
 
   @Test
   void runsOneBackgroundSearchAtATime() {
@@ -73,7 +69,7 @@ final class AdmissionControllerTest {
     assertThat(admission.isNearlyIdle()).isTrue();
     suspended.forEach(permit -> permit.setSuspended(false));
     assertThat(admitQueries("jena", 1).getFirst()).isNotDone();
- suspended.forEach(Permit::close);
+    suspended.forEach(Permit::close);
     assertThat(admission.isNearlyIdle()).isTrue();
   }
 
@@ -138,8 +134,6 @@ final class AdmissionControllerTest {
     assertThat(plan).isEqualTo("plan");
   }
 
-  
-
   @Test
   void oversizedRequestRunsAloneBesideSmallOnes() {
     MemoryPool pool = new MemoryPool(12_000_000);
@@ -158,7 +152,8 @@ final class AdmissionControllerTest {
   }
 
   private List<CompletableFuture<Permit>> admitQueries(String asker, int count) {
-    return Stream.generate(() -> admission.admitQuery(asker, 0, Deadline.afterMillis(Integer.MAX_VALUE)))
+    return Stream.generate(
+            () -> admission.admitQuery(asker, 0, Deadline.afterMillis(Integer.MAX_VALUE)))
         .limit(count)
         .toList();
   }

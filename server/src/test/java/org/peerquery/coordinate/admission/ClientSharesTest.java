@@ -2,6 +2,7 @@ package org.peerquery.coordinate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,10 @@ final class ClientSharesTest {
     Share modest = addQueries("jena", 1);
     recordAnswers(modest, USUAL_NANOS, /* isContended= */ true);
     Share costly = addQueries("bonn", CONNECTION_COUNT);
-    recordAnswers(costly, 50 * USUAL_NANOS, /* isContended= */ true);
+    for (int index = 0; index < 20; index++) {
+      costly.recordAnswer(50 * USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
+      modest.recordAnswer(USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
+    }
     assertThat(costly.getLimit()).isOne();
     assertThat(modest.getLimit()).isGreaterThanOrEqualTo(ClientShares.MIN_LIMIT);
     recordAnswers(costly, 50 * USUAL_NANOS, /* isContended= */ false);
@@ -39,6 +43,19 @@ final class ClientSharesTest {
     Share share = addQueries("bonn", 1);
     share.recordAnswer(100 * USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
     assertThat(share.getLimit()).isEqualTo(ClientShares.MIN_LIMIT);
+  }
+
+  @Test
+  void generalSlowdownMakesNoClientCostly() {
+    List<Share> clients =
+        IntStream.range(0, 20).mapToObj(index -> addQueries("peer" + index, 1)).toList();
+    for (long costNanos : List.of(USUAL_NANOS, 100 * USUAL_NANOS)) {
+      for (int index = 0; index < 10 * clients.size(); index++) {
+        Share share = clients.get(index % clients.size());
+        share.recordAnswer(costNanos, /* isContended= */ true, /* hasOverload= */ false);
+        assertThat(share.getLimit()).isEqualTo(clients.size() - 1);
+      }
+    }
   }
 
   @Test

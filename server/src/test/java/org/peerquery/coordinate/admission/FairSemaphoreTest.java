@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -19,14 +18,12 @@ final class FairSemaphoreTest {
   private static final int LIMIT = 10;
   private static final int MAX_WAIT_TICKS = 32;
 
-  
-
   private final AtomicLong nowNanos = new AtomicLong();
   private final FairSemaphore semaphore = createSemaphore(LIMIT);
-  
+
   private final List<Integer> waitTicks = new ArrayList<>();
   private int tick;
- private int runningCount;
+  private int runningCount;
   private int refusalCount;
 
   @Test
@@ -95,15 +92,17 @@ final class FairSemaphoreTest {
       tick++;
       nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
       int finishedCount = runningCount;
- runningCount = 0;
- IntStream.range(0, finishedCount).forEach(_ -> semaphore.releasePermit("bonn"));
+      runningCount = 0;
+      IntStream.range(0, finishedCount).forEach(_ -> semaphore.releasePermit("bonn"));
     }
   }
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
       int arrivalTick = tick;
- var _ = semaphore.acquirePermit("bonn", 0, MAX_WAIT_TICKS * TICK_MILLIS)
+      var _ =
+          semaphore
+              .acquirePermit("bonn", 0, MAX_WAIT_TICKS * TICK_MILLIS)
               .whenComplete(
                   (_, failure) -> {
                     if (failure == null) {
