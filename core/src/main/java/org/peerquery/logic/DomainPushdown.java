@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueFunction;
@@ -32,8 +33,23 @@ public final class DomainPushdown {
   /** The parts of one text are combined, because each by itself yields at most a prefix. */
   private final Map<ParsedText, @Nullable Domain[]> partDomains = new LinkedHashMap<>();
 
-  private DomainPushdown(@Nullable Domain[] variableDomains) {
+  private final @Nullable Predicate<Constraint.Member> visitor;
+
+  private DomainPushdown(
+      @Nullable Domain[] variableDomains, @Nullable Predicate<Constraint.Member> visitor) {
     this.variableDomains = variableDomains;
+    this.visitor = visitor;
+  }
+
+  /**
+   * Passes {@code visitor} what {@code member} implies for the parts of its term, from the outside
+   * in. It omits the parts of a term for which {@code visitor} returns true.
+   */
+  public static void visitConsequences(
+      Constraint.Member member, Predicate<Constraint.Member> visitor) {
+    int[] variableCount = {0};
+    Terms.visitVariables(member, index -> variableCount[0] = Math.max(variableCount[0], index + 1));
+    new DomainPushdown(new Domain[variableCount[0]], visitor).pushAll(List.of(member));
   }
 
   /** Narrows {@code variableDomains}, in which null allows every value. */
@@ -44,19 +60,22 @@ public final class DomainPushdown {
   /** Narrows {@code variableDomains} by the conjunction of {@code constraints}. */
   public static void pushConstraints(
       List<? extends Constraint> constraints, @Nullable Domain[] variableDomains) {
-    DomainPushdown pushdown = new DomainPushdown(variableDomains);
+    new DomainPushdown(variableDomains, null).pushAll(constraints);
+  }
+
+  private void pushAll(List<? extends Constraint> constraints) {
     for (int index = 0; index < constraints.size(); index++) {
       if (constraints.get(index) instanceof Constraint.Member member) {
-        pushdown.narrowTerm(member.term(), member.domain());
-        pushdown.pushWords(member.term(), member.domain().listRequiredWords());
+        narrowTerm(member.term(), member.domain());
+        pushWords(member.term(), member.domain().listRequiredWords());
       }
     }
-    while (!pushdown.partDomains.isEmpty()) {
-      ParsedText parsed = pushdown.partDomains.keySet().iterator().next();
-      pushdown.narrowTerm(
+    while (!partDomains.isEmpty()) {
+      ParsedText parsed = partDomains.keySet().iterator().next();
+      narrowTerm(
           parsed.text(),
           TemplateDomains.findTextDomain(
-              parsed.segments(), Objects.requireNonNull(pushdown.partDomains.remove(parsed))));
+              parsed.segments(), Objects.requireNonNull(partDomains.remove(parsed))));
     }
   }
 
@@ -73,7 +92,8 @@ public final class DomainPushdown {
   }
 
   private void narrowTerm(Term term, Domain domain) {
-    if (isUnrestricted(domain)) {
+    if (isUnrestricted(domain)
+        || (visitor != null && visitor.test(new Constraint.Member(term, domain)))) {
       return;
     }
     if (term instanceof Term.Variable variable) {

@@ -19,6 +19,7 @@ public enum MemoryBudget {
   /** The results that a member's connections to its database compute at once. */
   EVALUATION(Kind.LIMIT, 50),
   EXPRESSIONS(Kind.LIMIT, 100.0 / 6, 0, 256),
+  VALUE_INDEXES(Kind.LIMIT, 20, 16, 1024),
   WORD_DICTIONARIES(Kind.LIMIT, 20, 16, 1024),
   ROW_DIGESTS(Kind.LIMIT, 6.25),
   ENCODED_SUMMARIES(Kind.LIMIT, 6.25),

@@ -19,15 +19,18 @@ import org.peerquery.storage.snapshot.WordProbes;
  */
 public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   public static final Probe SCAN = new Probe(Kind.SCAN, 0, List.of());
+  public static final Probe SCAN_WITH_ROW_IDS = new Probe(Kind.SCAN_WITH_ROW_IDS, 0, List.of());
   public static final int MAX_KEYS = 256;
 
   public enum Kind {
     SCAN,
     /** Each stored value of one column, which is the only one selected. Only SQLite gets it. */
     DISTINCT,
-    /** The same for each row, followed by its row id as the next column. Only SQLite gets it. */
-    VALUES_AND_ROW_IDS,
-    /** The rows whose ids are in the one parameter, a JSON array. Only SQLite gets it. */
+    /** A scan with the row id as the column after the table's last. Only SQLite gets it. */
+    SCAN_WITH_ROW_IDS,
+    /**
+     * The rows whose ids are in the one parameter, a JSON array, in its order. Only SQLite gets it.
+     */
     ROW_IDS,
     /** A number of rows after an offset, in the order of their ids. Only SQLite gets it. */
     ROW_POSITIONS,
@@ -82,7 +85,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       case SCAN,
           DISTINCT,
           ROW_POSITIONS,
-          VALUES_AND_ROW_IDS,
+          SCAN_WITH_ROW_IDS,
           PATTERN,
           CASELESS_PATTERN,
           NEGATED_PATTERNS ->
@@ -125,7 +128,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       return " NOT INDEXED ORDER BY _rowid_ LIMIT ? OFFSET ?";
     }
     if (kind == Kind.ROW_IDS) {
-      return " WHERE _rowid_ IN (SELECT value FROM json_each(?))";
+      return ", (SELECT value AS peerquery_id FROM json_each(?)) WHERE %s._rowid_ = peerquery_id"
+          .formatted(table.fromSql());
     }
     if (kind == Kind.WORDS || kind == Kind.WORD_PART || kind == Kind.NEAR_WORD) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);

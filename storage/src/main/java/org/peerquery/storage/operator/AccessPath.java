@@ -79,6 +79,15 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
     return column.supportsKeys() && !domain.listRequiredWords().isEmpty();
   }
 
+  /** Returns whether an index finds a filter's rows, and few others. */
+  boolean isNarrow() {
+    return usesIndex()
+        && isFromRequest()
+        && ((cost < INFIX_COST && domain.findRequiredPeriod() == null)
+            || !domain.listRequiredWords().isEmpty()
+            || domain.getPoints() != null);
+  }
+
   boolean usesIndex() {
     return cost % CONSTANT_COST < UNINDEXED_COST;
   }

@@ -33,6 +33,14 @@ final class GoalExecution {
 
   private static final int FILTER_TRIAL_BYTES = 1 << 20;
 
+  /** About the rows of {@link RowStream#READ_AHEAD_BYTES}. */
+  private static final int FEW_ROW_COUNT = 256;
+
+  /** About the rows of {@link #SELECTIVE_READ_AHEAD_BYTES}. */
+  private static final int SELECTIVE_ROW_COUNT = 2048;
+
+  private record SearchResult(ValueSearch search, RowIdProbes probes, long rowCount) {}
+
   /** Continues from the candidate rows of the required atom at {@code atomIndex}. */
   interface Join {
     void joinStartRows(int atomIndex, RowStream rows, boolean stopsAtFullPage) throws SQLException;
@@ -42,6 +50,7 @@ final class GoalExecution {
   private final @Nullable Join join;
   private final Goal goal;
   private final @Nullable Domain[] variableDomains;
+  private final List<Constraint.Member> constraints;
   private final List<WordDisjunction> disjunctions = new ArrayList<>(0);
 
   /** Without a {@code join}, the goal runs as block joins. */
@@ -52,7 +61,7 @@ final class GoalExecution {
     this.variableDomains = new Domain[goal.variableCount()];
     System.arraycopy(
         request.compiled().getConstantDomains(), 0, variableDomains, 0, variableDomains.length);
-    List<Constraint.Member> constraints = new ArrayList<>(request.filters().size());
+    this.constraints = new ArrayList<>(request.filters().size());
     for (Selection.Filter filter : request.filters()) {
       constraints.add(
           new Constraint.Member(
@@ -88,14 +97,74 @@ final class GoalExecution {
     if (!isSelective && !disjunctions.isEmpty() && joinWordPaths(best)) {
       return;
     }
+    if (!isSelective && joinSearchedRows(paths, Long.MAX_VALUE)) {
+      return;
+    }
     // The task's other goals would repeat a scan whose rows are not all buffered.
     boolean isScan = best != null && best.isFromRequest() && !best.usesIndex();
     try (RowStream rows = openRows(best, isScan ? computeScanBytes() : getReadAheadBytes(best))) {
       if (rows.isFullyBuffered()
           || best == null
-          || !joinOtherPath(best, paths.subList(1, paths.size()))) {
+          || !((isSelective && joinSearchedRows(paths, SELECTIVE_ROW_COUNT))
+              || joinOtherPath(best, paths.subList(1, paths.size())))) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
       }
+    }
+  }
+
+  /**
+   * Starts from a {@link ValueSearch} with at most {@code maxRowCount} rows, or from another filter
+   * with few. Returns whether it did.
+   */
+  private boolean joinSearchedRows(List<AccessPath> paths, long maxRowCount) throws SQLException {
+    List<ValueSearch> searches = new ValueSearchPlanner(request, constraints).planSearches(paths);
+    if (searches.isEmpty()) {
+      return false;
+    }
+    if (joinSmallPath(
+        listOtherPaths(paths, searches), Integer.MAX_VALUE, RowStream.READ_AHEAD_BYTES)) {
+      return true;
+    }
+    SearchResult found = runSearches(searches);
+    if (found == null || found.rowCount > maxRowCount) {
+      return false;
+    }
+    joinSearchResult(found, false);
+    return true;
+  }
+
+  private static List<AccessPath> listOtherPaths(
+      List<AccessPath> paths, List<ValueSearch> searches) {
+    List<AccessPath> others = new ArrayList<>(paths);
+    others.removeIf(
+        path ->
+            !path.isFromRequest()
+                || searches.stream().anyMatch(search -> search.replacesPath(path)));
+    return others;
+  }
+
+  /** Returns the result with the fewest rows, or null if none of {@code searches} has an index. */
+  private @Nullable SearchResult runSearches(List<ValueSearch> searches) throws SQLException {
+    SearchResult best = null;
+    for (ValueSearch search : searches) {
+      RowIdProbes probes =
+          request.task().fetcher().searchValues(getTableIndex(search.atomIndex()), search);
+      long rowCount = probes == null ? 0 : probes.countRows();
+      if (probes != null && (best == null || rowCount < best.rowCount)) {
+        best = new SearchResult(search, probes, rowCount);
+      }
+    }
+    return best;
+  }
+
+  private void joinSearchResult(SearchResult found, boolean stopsAtFullPage) throws SQLException {
+    int atomIndex = found.search.atomIndex();
+    try (RowStream rows =
+        request.task().fetcher().openRows(getTableIndex(atomIndex), found.probes)) {
+      if (!stopsAtFullPage) {
+        rows.readAhead(RowStream.READ_AHEAD_BYTES);
+      }
+      joinRows(atomIndex, rows, stopsAtFullPage);
     }
   }
 
@@ -196,15 +265,15 @@ final class GoalExecution {
   }
 
   private @Nullable List<Row> readFewRows(AccessPath path, int maxBytes) throws SQLException {
-    return request.task().fetcher().readFewRows(getTableIndex(path), path, maxBytes);
+    return request.task().fetcher().readFewRows(getTableIndex(path.atomIndex()), path, maxBytes);
   }
 
   private void joinFewRows(AccessPath path, List<Row> rows) throws SQLException {
     joinRows(path.atomIndex(), RowStream.ofRows(rows), false);
   }
 
-  private int getTableIndex(AccessPath path) {
-    return goal.required().getAtomArray()[path.atomIndex()].getTableIndex();
+  private int getTableIndex(int atomIndex) {
+    return goal.required().getAtomArray()[atomIndex].getTableIndex();
   }
 
   /**
@@ -231,14 +300,42 @@ final class GoalExecution {
   void sampleRows(SortKey key, Interval remaining) throws SQLException {
     Output output = request.compiled().findRequiredOutput(key.column());
     List<AccessPath> paths = listPaths();
-    if (output == null
-        || !(output.term() instanceof Term.Variable variable)
-        || paths == null
-        || hasSelectivePath(paths, variable.index())) {
+    if (output == null || paths == null) {
       return;
     }
+    int sortVariable = output.term() instanceof Term.Variable variable ? variable.index() : -1;
+    ValueSearchPlanner planner = new ValueSearchPlanner(request, constraints);
+    List<ValueSearch> searches = planner.planSearches(paths);
+    if (hasSelectivePath(listOtherPaths(paths, searches), sortVariable)) {
+      return;
+    }
+    SearchResult filtered = runSearches(searches);
+    if (filtered != null
+        && filtered.rowCount
+            <= Math.min(FEW_ROW_COUNT, 2L * request.task().collector().getRowLimit())) {
+      return;
+    }
+    ValueSearch ordered =
+        planner.planOrderedSearch(
+            new Constraint.Member(output.term(), Domain.ofIntervals(List.of(remaining))),
+            key.descending(),
+            filtered == null ? null : filtered.search);
+    boolean usesFilter = filtered != null && ordered != null && ordered.hasRowsOf(filtered.search);
+    if (filtered != null && !usesFilter && filtered.rowCount <= SELECTIVE_ROW_COUNT) {
+      return;
+    }
+    SearchResult sorted = ordered == null ? null : runSearches(List.of(ordered));
+    if (sorted != null) {
+      joinSearchResult(sorted, true);
+    } else if (sortVariable >= 0) {
+      sampleStoredIndex(sortVariable, remaining, key.descending());
+    }
+  }
+
+  private void sampleStoredIndex(int variable, Interval remaining, boolean isDescending)
+      throws SQLException {
     Domain domain =
-        Objects.requireNonNullElse(variableDomains[variable.index()], Domain.VALUES)
+        Objects.requireNonNullElse(variableDomains[variable], Domain.VALUES)
             .intersectDomain(Domain.ofIntervals(List.of(remaining)));
     List<Atom> atoms = goal.required().atoms();
     for (int atomIndex = 0;
@@ -247,9 +344,7 @@ final class GoalExecution {
       Atom atom = atoms.get(atomIndex);
       for (int index = 0; index < atom.getWidth(); index++) {
         ColumnAccess column = request.task().fetcher().getColumn(atom.getTableIndex(), index);
-        if (atom.getVariable(index) == variable.index()
-            && column.isIndexed()
-            && column.supportsOrder()) {
+        if (atom.getVariable(index) == variable && column.isIndexed() && column.supportsOrder()) {
           Interval hull =
               new Interval(
                   domain.intervals().getFirst().low(),
@@ -261,7 +356,7 @@ final class GoalExecution {
               request
                   .task()
                   .fetcher()
-                  .openOrderedRows(atom.getTableIndex(), path, hull, key.descending())) {
+                  .openOrderedRows(atom.getTableIndex(), path, hull, isDescending)) {
             joinRows(atomIndex, rows, true);
           }
           return;

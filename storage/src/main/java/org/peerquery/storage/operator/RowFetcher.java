@@ -57,6 +57,19 @@ final class RowFetcher {
     return subquery.getLayout().getColumn(tableIndex, column);
   }
 
+  int getRecordColumn(int tableIndex) {
+    return subquery.getLayout().getColumnCount(tableIndex) - 1;
+  }
+
+  /** See {@link ValueIndexes#findRows}. */
+  @Nullable RowIdProbes searchValues(int tableIndex, ValueSearch search) throws SQLException {
+    return reader.searchValues(tableIndex, search);
+  }
+
+  RowStream openRows(int tableIndex, RowIdProbes probes) {
+    return RowStream.ofRowIds(reader, tableIndex, probes);
+  }
+
   /** Returns whether a lookup needs no round trip. */
   boolean isEmbedded() {
     return reader.isEmbedded();

@@ -2,6 +2,8 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,34 +22,38 @@ final class RowStream implements AutoCloseable {
 
   private final int tableIndex;
   private final @Nullable AccessPath path;
-  private final List<Probe> probes;
+  private final Iterator<Probe> probes;
   private final ProbeRowNumbering numbering;
   private List<Row> bufferedRows;
   private int bufferIndex;
-  private int probeIndex;
   private @Nullable Cursor cursor;
 
   private RowStream(
       @Nullable TableReader reader,
       int tableIndex,
       @Nullable AccessPath path,
-      List<Probe> probes,
+      Iterator<Probe> probes,
+      int overlappingProbeCount,
       List<Row> bufferedRows) {
     this.reader = reader;
     this.tableIndex = tableIndex;
     this.path = path;
     this.probes = probes;
-    this.numbering = new ProbeRowNumbering(probes.size());
+    this.numbering = new ProbeRowNumbering(overlappingProbeCount);
     this.bufferedRows = bufferedRows;
   }
 
   static RowStream ofRows(List<Row> rows) {
-    return new RowStream(null, 0, null, List.of(), rows);
+    return new RowStream(null, 0, null, Collections.emptyIterator(), 0, rows);
   }
 
   static RowStream ofProbes(
       TableReader reader, int tableIndex, @Nullable AccessPath path, List<Probe> probes) {
-    return new RowStream(reader, tableIndex, path, probes, List.of());
+    return new RowStream(reader, tableIndex, path, probes.iterator(), probes.size(), List.of());
+  }
+
+  static RowStream ofRowIds(TableReader reader, int tableIndex, RowIdProbes probes) {
+    return new RowStream(reader, tableIndex, null, probes, 1, List.of());
   }
 
   /** Buffers the first rows, and returns whether they are all. Closes the stream if it fails. */
@@ -80,7 +86,7 @@ final class RowStream implements AutoCloseable {
   }
 
   boolean isFullyBuffered() {
-    return cursor == null && probeIndex == probes.size();
+    return cursor == null && !probes.hasNext();
   }
 
   List<Row> getBufferedRows() {
@@ -110,7 +116,7 @@ final class RowStream implements AutoCloseable {
     while (!isFullyBuffered()) {
       TableReader database = Objects.requireNonNull(reader);
       if (cursor == null) {
-        cursor = database.openCursor(tableIndex, probes.get(probeIndex++), numbering);
+        cursor = database.openCursor(tableIndex, probes.next(), numbering);
       }
       Cursor current = cursor;
       while (current.advanceRow()) {

@@ -30,6 +30,7 @@ public final class TableReader {
   private final IntFunction<BitSet> columnsByTable;
   private final WorkBudget budget;
   private final WordDictionaries dictionaries;
+  private final ValueIndexes valueIndexes;
   private final KeyVerifier keyVerifier;
   private final BitSet verifiedTables = new BitSet();
   private @Nullable NormalFormMonitor normalFormMonitor;
@@ -42,7 +43,9 @@ public final class TableReader {
       IntFunction<BitSet> columnsByTable,
       WorkBudget budget,
       WordDictionaries dictionaries,
+      ValueIndexes valueIndexes,
       KeyVerifier keyVerifier) {
+    this.valueIndexes = valueIndexes;
     this.keyVerifier = keyVerifier;
     this.dictionaries = dictionaries;
     this.session = session;
@@ -99,6 +102,11 @@ public final class TableReader {
         ? probes
         : ProbePlanner.planProbes(
             getColumn(tableIndex, path.column()), path.column(), path.domain());
+  }
+
+  /** See {@link ValueIndexes#findRows}. */
+  @Nullable RowIdProbes searchValues(int tableIndex, ValueSearch search) throws SQLException {
+    return valueIndexes.findRows(session, schema.tables().get(tableIndex), search, budget);
   }
 
   Cursor openCursor(int tableIndex, Probe probe, ProbeRowNumbering numbering) throws SQLException {

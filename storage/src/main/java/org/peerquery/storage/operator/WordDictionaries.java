@@ -134,14 +134,15 @@ public final class WordDictionaries {
       throws SQLException {
     PublishedColumn column = table.columns().get(columnIndex);
     BitSet columns = new BitSet();
-    columns.set(columnIndex, columnIndex + 2);
-    Probe probe = new Probe(Probe.Kind.VALUES_AND_ROW_IDS, columnIndex, List.of());
-    try (Cursor cursor = session.openCursor(table, columns, probe)) {
+    int rowIdColumn = table.columns().size();
+    columns.set(columnIndex);
+    columns.set(rowIdColumn);
+    try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN_WITH_ROW_IDS)) {
       while (cursor.advanceRow()) {
         budget.chargeRows(1);
         Object stored = cursor.readValue(columnIndex);
         budget.chargeValue(stored);
-        long rowId = (Long) Objects.requireNonNull(cursor.readValue(columnIndex + 1));
+        long rowId = (Long) Objects.requireNonNull(cursor.readValue(rowIdColumn));
         if (!addValue(builder, column.convertValue(stored), rowId)) {
           return false;
         }

@@ -17,6 +17,7 @@ import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.operator.ValueIndexes;
 import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.summary.DataSummary;
@@ -47,6 +48,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final @Nullable ServerWatch serverWatch;
   private final BatchQueue batchQueue;
   private final SharedSnapshots sharedSnapshots;
+  private final ValueIndexes valueIndexes = new ValueIndexes();
 
   public DatabaseEvaluator(Catalog catalog) {
     this(catalog, null, new EvaluatorCounters());
@@ -92,7 +94,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
         immutableSessions != null ? immutableSessions : () -> Catalog.createSession(config, tokens);
     WordDictionaries dictionaries = new WordDictionaries();
     Supplier<Worker> workerFactory =
-        () -> new Worker(catalog, counters, memoryLimit, sessions.get(), dictionaries);
+        () ->
+            new Worker(catalog, counters, memoryLimit, sessions.get(), dictionaries, valueIndexes);
     WorkerQueue heavyQueue =
         new WorkerQueue(
             workerFactory,
@@ -262,6 +265,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   @Override
   public void close() {
     batchQueue.closeQueue();
+    valueIndexes.dropIndexes();
     if (cache != null) {
       cache.closeCache();
     }

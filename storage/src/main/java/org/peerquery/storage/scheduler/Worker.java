@@ -28,6 +28,7 @@ import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.operator.TableReader;
+import org.peerquery.storage.operator.ValueIndexes;
 import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -65,6 +66,7 @@ public final class Worker implements AutoCloseable {
   private final Session session;
   private final long memoryLimit;
   private final WordDictionaries dictionaries;
+  private final ValueIndexes valueIndexes;
   private final BooleanSupplier interruption = this::shouldInterrupt;
   private volatile @Nullable WorkBudget budget;
   private BooleanSupplier mayExtendSlice = () -> false;
@@ -95,16 +97,18 @@ public final class Worker implements AutoCloseable {
   }
 
   public Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit, Session session) {
-    this(catalog, counters, memoryLimit, session, new WordDictionaries());
+    this(catalog, counters, memoryLimit, session, new WordDictionaries(), new ValueIndexes());
   }
 
-  /** The workers of one database share {@code dictionaries}. */
+  /** The workers of one database share {@code dictionaries} and {@code valueIndexes}. */
   Worker(
       Catalog catalog,
       EvaluatorCounters counters,
       long memoryLimit,
       Session session,
-      WordDictionaries dictionaries) {
+      WordDictionaries dictionaries,
+      ValueIndexes valueIndexes) {
+    this.valueIndexes = valueIndexes;
     this.dictionaries = dictionaries;
     this.catalog = catalog;
     this.counters = counters;
@@ -395,7 +399,13 @@ public final class Worker implements AutoCloseable {
   private TableReader createReader(
       CompiledSubquery subquery, WorkBudget attempt, TableReader.KeyVerifier keyVerifier) {
     return new TableReader(
-        session, getSchema(), subquery::getUsedColumns, attempt, dictionaries, keyVerifier);
+        session,
+        getSchema(),
+        subquery::getUsedColumns,
+        attempt,
+        dictionaries,
+        valueIndexes,
+        keyVerifier);
   }
 
   private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)

@@ -11,7 +11,6 @@ import static org.peerquery.storage.Subqueries.selectValue;
 import static org.peerquery.storage.Subqueries.submitTask;
 import static org.peerquery.storage.Subqueries.withDeadline;
 
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -50,17 +49,18 @@ import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.storage.CountingSession;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.lookup.IndexLayout;
 import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.operator.TableReader;
+import org.peerquery.storage.operator.ValueIndexes;
 import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -132,32 +132,7 @@ class DatabaseEvaluatorTest {
     return Catalog.readDatabase(
         catalog.getConfig(),
         (session, digest) -> {
-          Session counting =
-              (Session)
-                  Proxy.newProxyInstance(
-                      getClass().getClassLoader(),
-                      new Class<?>[] {Session.class},
-                      (_, method, arguments) -> {
-                        Object result = method.invoke(session, arguments);
-                        return !(result instanceof Cursor cursor)
-                            ? result
-                            : new Cursor() {
-                              @Override
-                              public boolean advanceRow() throws SQLException {
-                                return cursor.advanceRow() && rowCount.incrementAndGet() > 0;
-                              }
-
-                              @Override
-                              public Object readValue(int column) throws SQLException {
-                                return cursor.readValue(column);
-                              }
-
-                              @Override
-                              public void close() throws SQLException {
-                                cursor.close();
-                              }
-                            };
-                      });
+          Session counting = CountingSession.wrapSession(session, rowCount);
           Schema schema = catalog.resolveSchema(session, digest);
           CompiledSubquery subquery =
               new CompiledSubquery(
@@ -175,7 +150,13 @@ class DatabaseEvaluatorTest {
                   subquery,
                   selection,
                   new TableReader(
-                      counting, schema, subquery::getUsedColumns, budget, dictionaries, _ -> {}),
+                      counting,
+                      schema,
+                      subquery::getUsedColumns,
+                      budget,
+                      dictionaries,
+                      new ValueIndexes(),
+                      _ -> {}),
                   budget,
                   memoryLimit);
           try {

@@ -70,6 +70,11 @@ public final class ImmutableSession implements Session {
   }
 
   @Override
+  public boolean hasRowIds(PublishedTable table) {
+    return true;
+  }
+
+  @Override
   public boolean isLockConflict(SQLException failure) {
     return false;
   }

@@ -105,12 +105,14 @@ final class SqliteSession implements AutoCloseable {
     // An odd factor keeps the keys distinct, and spreads their hash codes.
     long key = fields * 0x9E3779B97F4A7C15L;
     SqliteStatement statement = statements.get(key);
+    boolean isScan =
+        probe.kind() == Probe.Kind.SCAN || probe.kind() == Probe.Kind.SCAN_WITH_ROW_IDS;
     if (statement == null
         || statement.isOpen()
         || !statement.selectsAll(columns)
-        || (probe.kind() == Probe.Kind.SCAN && !statement.getColumns().equals(columns))) {
+        || (isScan && !statement.getColumns().equals(columns))) {
       BitSet selected = (BitSet) columns.clone();
-      if (statement != null && probe.kind() != Probe.Kind.SCAN) {
+      if (statement != null && !isScan) {
         selected.or(statement.getColumns());
       }
       SqliteStatement replacement =
@@ -261,9 +263,10 @@ final class SqliteSession implements AutoCloseable {
           + " COLLATE BINARY FROM "
           + table.fromSql();
     }
-    if (probe.kind() == Probe.Kind.VALUES_AND_ROW_IDS) {
-      return "SELECT %s, _rowid_ FROM %s"
-          .formatted(table.columns().get(probe.column()).stored().readSql(), table.fromSql());
+    if (probe.kind() == Probe.Kind.SCAN_WITH_ROW_IDS) {
+      String select = table.formatSelect(columns.get(0, table.columns().size()));
+      int fromIndex = select.length() - (" FROM " + table.fromSql()).length();
+      return select.substring(0, fromIndex) + ", _rowid_" + select.substring(fromIndex);
     }
     String select = table.formatSelect(columns);
     if (probe.kind() == Probe.Kind.KEYS
