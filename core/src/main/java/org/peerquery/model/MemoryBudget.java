@@ -30,8 +30,11 @@ public enum MemoryBudget {
   STORED_ROW(Kind.LIMIT, 12.5),
   EXPORTED_ROW(Kind.LIMIT, 100.0 / 12),
 
+  /** What a publish sorts or looks up at once. */
+  PUBLISH(Kind.LIMIT, 12.5, 0, 32),
+
   /** Outside the heap. */
-  ROW_HASHES(Kind.LIMIT, 100, 0, 512),
+  ROW_HASHES(Kind.LIMIT, 100, 0, 256),
   ENCODED_RESULT(Kind.LIMIT, 6.25, 0, 48),
   SLOW_REPLIES(Kind.LIMIT, 12.5, 0, 96),
   ANSWER(Kind.LIMIT, 12.5),

@@ -59,6 +59,15 @@ public final class PackedValues {
     }
   }
 
+  /** Returns the cells of a row, each text as its bytes in UTF-8. */
+  public static @Nullable Object[] unpackUndecodedCells(ByteString packed) {
+    try {
+      return new RowReader(packed, /* decodesText= */ false).readCells();
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
   public static ByteString packRows(List<Row> rows) {
     RowWriter writer = new RowWriter();
     writer.writeRows(rows);

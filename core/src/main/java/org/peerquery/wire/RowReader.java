@@ -19,8 +19,15 @@ final class RowReader {
 
   private final CodedInputStream input;
   private final int byteCount;
+  private final boolean decodesText;
 
   RowReader(ByteString packed) {
+    this(packed, true);
+  }
+
+  /** Without {@code decodesText}, a text is read as its bytes in UTF-8. */
+  RowReader(ByteString packed, boolean decodesText) {
+    this.decodesText = decodesText;
     input = packed.newCodedInput();
     byteCount = packed.size();
   }
@@ -29,7 +36,7 @@ final class RowReader {
     int tag = input.readRawByte();
     return switch (tag) {
       case RowWriter.NULL_TAG -> null;
-      case RowWriter.TEXT_TAG -> input.readString();
+      case RowWriter.TEXT_TAG -> decodesText ? input.readString() : input.readByteArray();
       case RowWriter.INTEGER_TAG -> input.readSInt64();
       case RowWriter.DECIMAL_TAG -> readDecimal();
       case RowWriter.DATE_TAG -> readDate();
@@ -39,11 +46,15 @@ final class RowReader {
   }
 
   Row readRow() throws IOException {
+    return new Row(readCells());
+  }
+
+  @Nullable Object[] readCells() throws IOException {
     @Nullable Object[] cells = new Object[readCount()];
     for (int column = 0; column < cells.length; column++) {
       cells[column] = readValue();
     }
-    return new Row(cells);
+    return cells;
   }
 
   List<Row> readRows() throws IOException {

@@ -3,6 +3,12 @@ package org.peerquery.storage.snapshot;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -26,7 +32,7 @@ public final class DiffFile implements AutoCloseable {
   private final SnapshotProto.DiffFooter footer;
   private final Layout layout;
   private final long footerOffset;
-  private SnapshotProto.@Nullable DiffChunk nextChunk;
+  private final NavigableMap<Integer, Long> tableOffsets = new TreeMap<>(Map.of(0, 0L));
 
   public DiffFile(Path path) throws IOException {
     file = new RandomAccessFile(path.toFile(), "r");
@@ -78,16 +84,66 @@ public final class DiffFile implements AutoCloseable {
     return footer.getTables(tableIndex);
   }
 
-  /** Returns null once the table has no more chunks. Tables are read in ascending order. */
-  SnapshotProto.@Nullable DiffChunk readChunk(int tableIndex) throws IOException {
-    SnapshotProto.DiffChunk chunk = nextChunk;
-    if (chunk == null && file.getFilePointer() < footerOffset) {
-      int length = readLength(footerOffset - file.getFilePointer() - Integer.BYTES);
-      chunk = Messages.parseMessage(SnapshotProto.DiffChunk.parser(), readBytes(length));
+  /** Returns the number of inserted and deleted rows. */
+  long countChanges(int tableIndex) {
+    return getCounts(tableIndex).getInsertedCount() + getCounts(tableIndex).getDeletedCount();
+  }
+
+  /** Has {@link #readChunk} continue with the first chunk of the table. */
+  void seekTable(int tableIndex) throws IOException {
+    Map.Entry<Integer, Long> known = Objects.requireNonNull(tableOffsets.floorEntry(tableIndex));
+    file.seek(known.getValue());
+    for (int index = known.getKey(); index < tableIndex; ) {
+      if (readChunk(index) == null) {
+        index++;
+      }
     }
-    boolean isOfTable = chunk != null && chunk.getTableIndex() == tableIndex;
-    nextChunk = isOfTable ? null : chunk;
-    return isOfTable ? chunk : null;
+  }
+
+  /** Returns null once the table has no more chunks, and is then at the next table. */
+  SnapshotProto.@Nullable DiffChunk readChunk(int tableIndex) throws IOException {
+    long offset = file.getFilePointer();
+    if (offset < footerOffset) {
+      int length = readLength(footerOffset - offset - Integer.BYTES);
+      SnapshotProto.DiffChunk chunk =
+          Messages.parseMessage(SnapshotProto.DiffChunk.parser(), readBytes(length));
+      if (chunk.getTableIndex() == tableIndex) {
+        return chunk;
+      }
+      file.seek(offset);
+    }
+    tableOffsets.put(tableIndex + 1, offset);
+    return null;
+  }
+
+  /**
+   * Returns the ids of the rows in {@code baseHashes} that the diff deletes. It reads those once
+   * for each {@code maxHashCount} deleted rows, and {@code directory} receives temporary files.
+   */
+  BitSet findDeletedRows(int tableIndex, RowHashTable baseHashes, Path directory, long maxHashCount)
+      throws IOException, SQLException {
+    BitSet rowIds = new BitSet();
+    if (getCounts(tableIndex).getDeletedCount() == 0) {
+      return rowIds;
+    }
+    seekTable(tableIndex);
+    for (SnapshotProto.DiffChunk chunk = readChunk(tableIndex); chunk != null; ) {
+      try (RowHashSet deleted = new RowHashSet(directory, 0)) {
+        for (; chunk != null && deleted.getSize() < maxHashCount; chunk = readChunk(tableIndex)) {
+          for (int index = 1; index < chunk.getDeletedHashesCount(); index += 2) {
+            deleted.addHash(
+                new RowHash(chunk.getDeletedHashes(index - 1), chunk.getDeletedHashes(index)));
+          }
+        }
+        baseHashes.visitRows(
+            (rowId, hash) -> {
+              if (deleted.containsHash(hash)) {
+                rowIds.set(rowId);
+              }
+            });
+      }
+    }
+    return rowIds;
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class OccurrenceCounter implements AutoCloseable {
 
   /** Returns 1 for the first call with {@code key}, 2 for the second, and so on. */
   public long assignOrdinal(ByteString key) throws IOException {
-    if (hashes.markHash(RowHash.hashRow(key))) {
+    if (hashes.markHash(RowHash.hashRow(key)) == RowHashSet.State.ABSENT) {
       return 1;
     }
     long ordinal = findNextOrdinal(key);

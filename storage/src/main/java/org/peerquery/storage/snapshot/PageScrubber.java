@@ -21,7 +21,7 @@ final class PageScrubber {
    * Every other page begins with a page number. Below this count, that number's first byte is 0 or
    * 1, which is no type of a B-tree page.
    */
-  static final long MAX_PAGE_COUNT = 1L << 25;
+  private static final long MAX_PAGE_COUNT = 1L << 25;
 
   private static final int INTERIOR_INDEX = 2;
   private static final int INTERIOR_TABLE = 5;
@@ -31,6 +31,10 @@ final class PageScrubber {
   private static final int CONTENT_START_OFFSET = 5;
 
   private PageScrubber() {}
+
+  static boolean canScrub(long byteCount) {
+    return byteCount / PAGE_BYTES < MAX_PAGE_COUNT;
+  }
 
   static void scrubFile(Path file) throws IOException {
     BitSet pageIndexes = new BitSet();

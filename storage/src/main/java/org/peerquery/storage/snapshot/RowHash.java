@@ -19,7 +19,11 @@ record RowHash(long high, long low) {
   }
 
   static RowHash hashRow(ByteString packedRow) {
-    HashValue128 hash = HASHER.hashBytesTo128Bits(packedRow.toByteArray());
+    return hashRow(packedRow.toByteArray());
+  }
+
+  static RowHash hashRow(byte[] packedRow) {
+    HashValue128 hash = HASHER.hashBytesTo128Bits(packedRow);
     return new RowHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }
 }

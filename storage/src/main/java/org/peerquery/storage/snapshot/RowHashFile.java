@@ -4,14 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.function.Predicate;
 import org.peerquery.proto.SnapshotProto;
 
 /**
  * A copy of a snapshot's row hashes in an unlinked file. It holds no row, so it may outlast the
  * snapshot as the base of a diff. Used by one thread at a time.
  */
-public final class RowHashFile extends DiffBase implements AutoCloseable {
+public final class RowHashFile implements AutoCloseable {
   private final SnapshotProto.SnapshotMetadata metadata;
   private final StoreConnection connection;
 
@@ -39,19 +38,12 @@ public final class RowHashFile extends DiffBase implements AutoCloseable {
     connection.close();
   }
 
-  @Override
   SnapshotProto.SnapshotMetadata getMetadata() {
     return metadata;
   }
 
-  @Override
-  void loadRowHashes(int tableIndex, Predicate<RowHash> filter, RowHashSet hashes)
-      throws IOException {
-    try {
-      new RowHashTable(connection, tableIndex).loadHashes(filter, hashes);
-    } catch (SQLException e) {
-      throw new IOException("cannot read the copied row hashes: " + e.getMessage(), e);
-    }
+  RowHashTable openTable(int tableIndex) {
+    return new RowHashTable(connection, tableIndex);
   }
 
   private static void copyHashes(Snapshot snapshot, Path file) throws IOException, SQLException {
@@ -60,12 +52,7 @@ public final class RowHashFile extends DiffBase implements AutoCloseable {
       for (int index = 0; index < snapshot.getMetadata().getTablesCount(); index++) {
         RowHashTable copy = new RowHashTable(target, index);
         copy.createTable();
-        new RowHashTable(source, index)
-            .visitRows(
-                (rowId, hash) -> {
-                  copy.putHash(rowId, hash);
-                  return false;
-                });
+        new RowHashTable(source, index).visitRows(copy::putHash);
         copy.flushBlock();
       }
       target.executeSql("COMMIT");

@@ -9,6 +9,7 @@ import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MemoryBudget;
@@ -18,7 +19,7 @@ import org.peerquery.model.MemoryBudget;
  * the heap, and a very large one in a mapped temporary file. Used by one thread.
  */
 final class RowHashSet implements AutoCloseable {
-  static final int PREFETCH_COUNT = 64;
+  private static final int PREFETCH_COUNT = 64;
   private static final long MAX_HEAP_SLOTS = 1 << 16;
 
   /** The kernel writes a mapped file to the disk, but can also evict it. */
@@ -29,8 +30,19 @@ final class RowHashSet implements AutoCloseable {
   private static final int MAX_LOAD_PERCENT = 80;
   private static final long MARK = 1;
 
-  interface HashVisitor {
-    void visitHash(RowHash hash) throws IOException;
+  enum State {
+    ABSENT,
+    UNMARKED,
+    MARKED
+  }
+
+  interface HashConsumer {
+    /** {@code index} is the caller's number for the row. */
+    void addHash(int index, RowHash hash) throws IOException;
+  }
+
+  interface HashSource {
+    void visitHashes(HashConsumer consumer) throws IOException;
   }
 
   private final Path directory;
@@ -39,7 +51,7 @@ final class RowHashSet implements AutoCloseable {
   private long slotCount;
   private long size;
 
-  /** Keeps the loads of {@link #prefetchSlots} from being compiled away. */
+  /** Keeps the loads of {@link #visitBatches} from being compiled away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchedBits;
 
@@ -53,31 +65,27 @@ final class RowHashSet implements AutoCloseable {
     putHash(hash, 0);
   }
 
-  /** Adds {@code hash} if it is absent, and marks it. Returns whether it was absent. */
-  boolean markHash(RowHash hash) throws IOException {
+  /** Adds {@code hash} if it is absent, and marks it. Returns its previous state. */
+  State markHash(RowHash hash) throws IOException {
     return putHash(hash, MARK);
   }
 
-  /** Loads the slots of {@code hashes} in a row, so that their cache misses overlap. */
-  void prefetchSlots(List<RowHash> hashes) {
-    long[] slots = new long[hashes.size()];
-    for (int index = 0; index < slots.length; index++) {
-      slots[index] = Math.unsignedMultiplyHigh(hashes.get(index).high(), slotCount);
-    }
-    long bits = 0;
-    for (long slot : slots) {
-      bits |= getLow(segments, slot);
-    }
-    prefetchedBits = bits;
-  }
-
-  /** Adds {@code hashes} without a mark, and clears the list. */
-  void drainHashes(List<RowHash> hashes) throws IOException {
-    prefetchSlots(hashes);
-    for (RowHash hash : hashes) {
-      addHash(hash);
-    }
-    hashes.clear();
+  /**
+   * Passes the hashes of {@code source} to {@code consumer} in batches. The slots of each batch are
+   * loaded first, so that their cache misses overlap.
+   */
+  void visitBatches(HashSource source, HashConsumer consumer) throws IOException {
+    int[] indexes = new int[PREFETCH_COUNT];
+    List<RowHash> batch = new ArrayList<>();
+    source.visitHashes(
+        (index, hash) -> {
+          indexes[batch.size()] = index;
+          batch.add(hash);
+          if (batch.size() == PREFETCH_COUNT) {
+            drainBatch(indexes, batch, consumer);
+          }
+        });
+    drainBatch(indexes, batch, consumer);
   }
 
   long getSize() {
@@ -88,15 +96,6 @@ final class RowHashSet implements AutoCloseable {
     return getLow(segments, findSlot(hash.high(), hash.low())) != 0;
   }
 
-  void visitUnmarkedHashes(HashVisitor visitor) throws IOException {
-    for (long slot = 0; slot < slotCount; slot++) {
-      long low = getLow(segments, slot);
-      if (low != 0 && (low & MARK) == 0) {
-        visitor.visitHash(new RowHash(getHigh(segments, slot), low));
-      }
-    }
-  }
-
   @Override
   public void close() {
     if (arena != null) {
@@ -105,19 +104,40 @@ final class RowHashSet implements AutoCloseable {
     }
   }
 
-  private boolean putHash(RowHash hash, long mark) throws IOException {
+  private void drainBatch(int[] indexes, List<RowHash> batch, HashConsumer consumer)
+      throws IOException {
+    long[] slots = new long[batch.size()];
+    for (int index = 0; index < slots.length; index++) {
+      slots[index] = findFirstSlot(batch.get(index).high());
+    }
+    long bits = 0;
+    for (long slot : slots) {
+      bits |= getLow(segments, slot);
+    }
+    prefetchedBits = bits;
+    for (int index = 0; index < slots.length; index++) {
+      consumer.addHash(indexes[index], batch.get(index));
+    }
+    batch.clear();
+  }
+
+  private State putHash(RowHash hash, long mark) throws IOException {
     long slot = findSlot(hash.high(), hash.low());
     long previous = getLow(segments, slot);
     setSlot(slot, hash.high(), hash.low() | mark | (previous & MARK));
     if (previous == 0 && ++size * 100 > slotCount * MAX_LOAD_PERCENT) {
       growTable();
     }
-    return previous == 0;
+    return previous == 0 ? State.ABSENT : (previous & MARK) == 0 ? State.UNMARKED : State.MARKED;
   }
 
   /** Slots ascend with the hash, so that growing the table writes it in order. */
+  private long findFirstSlot(long high) {
+    return (high >>> Integer.SIZE) * slotCount >>> Integer.SIZE;
+  }
+
   private long findSlot(long high, long low) {
-    long slot = Math.unsignedMultiplyHigh(high, slotCount);
+    long slot = findFirstSlot(high);
     while (true) {
       long slotLow = getLow(segments, slot);
       if (slotLow == 0 || ((slotLow | MARK) == (low | MARK) && getHigh(segments, slot) == high)) {

@@ -3,11 +3,7 @@ package org.peerquery.storage.snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.storage.connector.Cursor;
 
 /**
  * The hashes of one table's rows inside a snapshot's file. Each blob holds those of {@link
@@ -16,103 +12,102 @@ import org.peerquery.storage.connector.Cursor;
  */
 final class RowHashTable {
   /** The blob fills a page of 4 KiB. */
-  private static final int ROWS_PER_BLOCK = 250;
+  static final int ROWS_PER_BLOCK = 250;
 
   interface RowVisitor {
-    /** Returns whether to delete the hash. */
-    boolean visitRow(long rowId, RowHash hash) throws IOException, SQLException;
+    void visitRow(int rowId, RowHash hash) throws IOException, SQLException;
   }
 
   private final StoreConnection connection;
   private final String name;
-  private @Nullable ByteBuffer openBlock;
-  private long openBlockId;
+  private final String selectSql;
+  private ByteBuffer openBlock = createBlock();
+  private long openBlockId = -1;
+  private boolean hasUnwrittenHashes;
 
   RowHashTable(StoreConnection connection, int tableIndex) {
     this.connection = connection;
-    this.name = "hashes" + tableIndex;
+    name = formatName(tableIndex);
+    selectSql = "SELECT hashes FROM " + name + " WHERE id = ?";
+  }
+
+  static String formatName(int tableIndex) {
+    return "hashes" + tableIndex;
+  }
+
+  static ByteBuffer createBlock() {
+    return ByteBuffer.allocate(ROWS_PER_BLOCK * RowHash.BYTES);
+  }
+
+  static void putHash(ByteBuffer block, long rowId, @Nullable RowHash hash) {
+    block
+        .putLong(locateHash(rowId), hash == null ? 0 : hash.high())
+        .putLong(locateHash(rowId) + Long.BYTES, hash == null ? 0 : hash.low());
   }
 
   void createTable() throws SQLException {
     connection.executeSql("CREATE TABLE " + name + " (id INTEGER PRIMARY KEY, hashes BLOB)");
   }
 
-  /** Needs {@link #flushBlock} afterwards. */
-  void putHash(long rowId, RowHash hash) throws SQLException {
-    ByteBuffer block = openBlock;
-    if (block == null || rowId / ROWS_PER_BLOCK != openBlockId) {
-      flushBlock();
-      openBlockId = rowId / ROWS_PER_BLOCK;
-      block = readBlock(openBlockId);
-      openBlock = block;
-    }
-    int offset = (int) (rowId % ROWS_PER_BLOCK) * RowHash.BYTES;
-    block.putLong(offset, hash.high()).putLong(offset + Long.BYTES, hash.low());
+  @Nullable RowHash findHash(long rowId) throws SQLException {
+    openBlock(rowId / ROWS_PER_BLOCK);
+    long low = openBlock.getLong(locateHash(rowId) + Long.BYTES);
+    return low == 0 ? null : new RowHash(openBlock.getLong(locateHash(rowId)), low);
+  }
+
+  /** A null {@code hash} deletes the row's. Needs {@link #flushBlock} afterwards. */
+  void putHash(long rowId, @Nullable RowHash hash) throws SQLException {
+    openBlock(rowId / ROWS_PER_BLOCK);
+    putHash(openBlock, rowId, hash);
+    hasUnwrittenHashes = true;
   }
 
   void flushBlock() throws SQLException {
-    if (openBlock != null) {
-      writeBlock(openBlockId, openBlock);
-      openBlock = null;
+    if (!hasUnwrittenHashes) {
+      return;
     }
-  }
-
-  /** Adds the hashes that pass {@code filter} to {@code hashes}. */
-  void loadHashes(Predicate<RowHash> filter, RowHashSet hashes) throws IOException, SQLException {
-    List<RowHash> batch = new ArrayList<>();
-    visitRows(
-        (_, hash) -> {
-          if (filter.test(hash)) {
-            batch.add(hash);
-          }
-          if (batch.size() == RowHashSet.PREFETCH_COUNT) {
-            hashes.drainHashes(batch);
-          }
-          return false;
-        });
-    hashes.drainHashes(batch);
+    hasUnwrittenHashes = false;
+    if (openBlock.equals(createBlock())) {
+      connection.executeUpdate("DELETE FROM " + name + " WHERE id = ?", openBlockId);
+    } else {
+      connection.executeUpdate(
+          "INSERT INTO " + name + " VALUES (?1, ?2) ON CONFLICT DO UPDATE SET hashes = ?2",
+          openBlockId,
+          openBlock.array());
+    }
   }
 
   /** Visits the rows in the order of their ids. */
   void visitRows(RowVisitor visitor) throws IOException, SQLException {
-    String nextIdSql = "SELECT id FROM " + name + " WHERE id > ? ORDER BY id LIMIT 1";
-    for (long blockId = -1; ; ) {
-      try (Cursor next = connection.openCursor(nextIdSql, blockId)) {
-        if (!next.advanceRow() || !(next.readValue(0) instanceof Long nextId)) {
-          return;
-        }
-        blockId = nextId;
-      }
-      ByteBuffer block = readBlock(blockId);
-      boolean isChanged = false;
+    long[] halves = new long[2 * ROWS_PER_BLOCK];
+    long lastBlockId = connection.queryNumber("SELECT max(id) FROM " + name);
+    for (long blockId = 0; blockId <= lastBlockId; blockId++) {
+      readBlock(blockId).asLongBuffer().get(halves);
+      int firstRowId = Math.toIntExact((blockId + 1) * ROWS_PER_BLOCK) - ROWS_PER_BLOCK;
       for (int index = 0; index < ROWS_PER_BLOCK; index++) {
-        int offset = index * RowHash.BYTES;
-        long low = block.getLong(offset + Long.BYTES);
-        if (low != 0
-            && visitor.visitRow(
-                blockId * ROWS_PER_BLOCK + index, new RowHash(block.getLong(offset), low))) {
-          block.putLong(offset, 0).putLong(offset + Long.BYTES, 0);
-          isChanged = true;
+        if (halves[2 * index + 1] != 0) {
+          visitor.visitRow(
+              firstRowId + index, new RowHash(halves[2 * index], halves[2 * index + 1]));
         }
       }
-      if (isChanged) {
-        writeBlock(blockId, block);
-      }
     }
   }
 
-  private ByteBuffer readBlock(long blockId) throws SQLException {
-    byte[] bytes = connection.queryBytes("SELECT hashes FROM " + name + " WHERE id = ?", blockId);
-    return ByteBuffer.wrap(bytes != null ? bytes : new byte[ROWS_PER_BLOCK * RowHash.BYTES]);
+  /** Returns zeros for a block without rows. */
+  ByteBuffer readBlock(long blockId) throws SQLException {
+    byte[] bytes = connection.queryBytes(selectSql, blockId);
+    return bytes != null ? ByteBuffer.wrap(bytes) : createBlock();
   }
 
-  private void writeBlock(long blockId, ByteBuffer block) throws SQLException {
-    byte[] bytes = new byte[block.capacity()];
-    if (block.equals(ByteBuffer.wrap(bytes))) {
-      connection.executeUpdate("DELETE FROM " + name + " WHERE id = ?", blockId);
-    } else {
-      block.get(0, bytes);
-      connection.executeUpdate("INSERT OR REPLACE INTO " + name + " VALUES (?, ?)", blockId, bytes);
+  private void openBlock(long blockId) throws SQLException {
+    if (blockId != openBlockId) {
+      flushBlock();
+      openBlock = readBlock(blockId);
+      openBlockId = blockId;
     }
+  }
+
+  private static int locateHash(long rowId) {
+    return (int) (rowId % ROWS_PER_BLOCK) * RowHash.BYTES;
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.storage.snapshot;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -9,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.GoalCodec;
@@ -33,7 +34,6 @@ import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
-import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.sqlite.ImmutableSession;
@@ -46,13 +46,14 @@ import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
+import org.peerquery.wire.PackedValues;
 import org.slf4j.LoggerFactory;
 
 /**
  * One immutable state of a member's published tables, in a file of a {@link SnapshotStore}. It
  * evaluates subqueries with its id as the state id. Thread-safe.
  */
-public final class Snapshot extends DiffBase implements SubqueryEvaluator {
+public final class Snapshot implements SubqueryEvaluator {
 
   private static final long UNVERIFIED = -1;
 
@@ -224,32 +225,48 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   }
 
   private void writeTable(
-      Session session, PublishedTable table, @Nullable RowHashFile base, DiffWriter diff)
+      StoreConnection connection, int tableIndex, @Nullable RowHashFile base, DiffWriter diff)
       throws IOException, SQLException {
     Path directory = Objects.requireNonNull(file.getParent());
-    try (RowPacker packer = new RowPacker(layout.tables().get(table.index()), directory)) {
-      if (base == null) {
-        TableScan.scanCells(
-            session, table, cells -> diff.insertRow(packer.packRow(table.convertRow(cells))));
-        return;
+    List<ValueType> types = StoreSchema.listTypes(layout, tableIndex);
+    StoredRows rows = StoredRows.ofFile(connection, tableIndex, types, new BitSet());
+    if (base == null) {
+      try (RowNumberer numberer = new RowNumberer(directory)) {
+        rows.visitRows(
+            (cells, hash) -> {
+              ByteString packed = PackedValues.packRow(StoredCells.decodeRow(cells, types));
+              diff.insertRow(
+                  RowHash.hashRow(packed).equals(hash)
+                      ? packed
+                      : numberer.numberRepetition(packed));
+            },
+            Long.MAX_VALUE);
       }
-      try (TableDiffer differ =
-          new TableDiffer(
-              base, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
-        TableScan.scanCells(
-            session, table, cells -> differ.addRow(packer.packRow(table.convertRow(cells))));
-        differ.finishTable(Snapshot::checkInterruption);
-      }
+      return;
+    }
+    try (TableDiffer differ =
+        new TableDiffer(
+            base.openTable(tableIndex),
+            base.getMetadata().getTables(tableIndex),
+            diff,
+            directory,
+            TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
+      // Only rows without a key are stored twice.
+      rows.visitRows(
+          (cells, _) ->
+              differ.addRow(
+                  PackedValues.packRow(StoredCells.decodeRow(cells, types)), /* lacksKey= */ true),
+          Long.MAX_VALUE);
+      differ.finishTable(Snapshot::checkInterruption);
     }
   }
 
   private void writeDiff(OutputStream output, @Nullable RowHashFile base, Layout subset)
       throws IOException {
-    try (Session session = createSession();
-        DiffWriter diff = new DiffWriter(output)) {
-      session.beginSnapshot(Thread.currentThread()::isInterrupted);
+    try (DiffWriter diff = new DiffWriter(output);
+        StoreConnection connection = openConnection()) {
       for (PublishedTable table : listTables(subset)) {
-        writeTable(session, table, base, diff);
+        writeTable(connection, table.index(), base, diff);
         diff.finishTable();
       }
       diff.writeFooter(
@@ -404,7 +421,6 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     return file;
   }
 
-  @Override
   SnapshotProto.SnapshotMetadata getMetadata() {
     return metadata;
   }
@@ -528,16 +544,6 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   private boolean hasCurrentTokenizer() {
     return metadata.getTokenizerVersion().equals(Words.VERSION);
-  }
-
-  @Override
-  void loadRowHashes(int tableIndex, Predicate<RowHash> filter, RowHashSet hashes)
-      throws IOException {
-    try (StoreConnection connection = openConnection()) {
-      new RowHashTable(connection, tableIndex).loadHashes(filter, hashes);
-    } catch (SQLException e) {
-      throw recordReadError(e);
-    }
   }
 
   /** Fails the running subqueries and all later ones. */

@@ -1,17 +1,24 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.MemoryBudget;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.bulk.PageAppender;
+import org.peerquery.storage.bulk.PostingSorter;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.sqlite.OverlayWriter;
 import org.peerquery.storage.connector.sqlite.PageChecksums;
@@ -28,6 +35,9 @@ final class SnapshotBuilder {
    * again.
    */
   private static final int MIN_PAGES_PER_CHANGE = 8;
+
+  /** Above this share of changed rows, loading all rows anew takes less time than updating. */
+  private static final int MAX_UPDATE_PERCENT = 4;
 
   private final DiffFile diff;
   private final @Nullable Snapshot base;
@@ -46,23 +56,11 @@ final class SnapshotBuilder {
 
   /** Returns whether {@link #buildOverlay} can be used, and probably writes less than a copy. */
   boolean prefersOverlay(long diffByteCount) throws SQLException {
-    if (base == null
-        || base.isOutdated()
-        || base.getMetadata().getFileRevision() < StoreSchema.FILE_REVISION) {
-      return false;
-    }
-    long changeCount = 0;
-    for (int index = 0; index < diff.getLayout().tables().size(); index++) {
-      changeCount +=
-          diff.getCounts(index).getInsertedCount() + diff.getCounts(index).getDeletedCount();
-    }
-    long pageCount = PageChecksums.countPages(base.getByteCount());
-    try (StoreConnection connection = StoreConnection.openVerified(base.getFile())) {
-      return changeCount * MIN_PAGES_PER_CHANGE <= pageCount
-          && diffByteCount * MIN_PAGES_PER_CHANGE <= base.getByteCount()
-          && 2 * pageCount < PageScrubber.MAX_PAGE_COUNT
-          && !hasManyFreePages(connection);
-    }
+    return base != null
+        && base.getMetadata().getFileRevision() >= StoreSchema.FILE_REVISION
+        && countChanges() * MIN_PAGES_PER_CHANGE <= PageChecksums.countPages(base.getByteCount())
+        && diffByteCount * MIN_PAGES_PER_CHANGE <= base.getByteCount()
+        && prefersUpdate(base);
   }
 
   /**
@@ -70,22 +68,23 @@ final class SnapshotBuilder {
    * SQLITE_FULL} instead of growing it past {@code maxByteCount}.
    */
   void buildFile(Path file, long maxByteCount) throws IOException, SQLException {
-    if (base != null) {
+    boolean isUpdate = base != null && prefersUpdate(base);
+    if (isUpdate) {
       // The id is derived from the base's stored digests, so only the checksums verify its rows.
-      try (PageFile source = PageFile.openFile(base.getFile())) {
+      try (PageFile source = PageFile.openFile(Objects.requireNonNull(base).getFile())) {
         source.copyPages(file);
       }
-    }
-    boolean canBeScrubbed;
-    try (StoreConnection connection = StoreConnection.openForWriting(file)) {
-      boolean hasDeletions = applyDiff(connection, file, maxByteCount);
-      if (hasManyFreePages(connection) || (hasDeletions && !canBeScrubbed(connection))) {
-        connection.executeSql("VACUUM");
+      try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+        updateTables(connection, file, maxByteCount);
       }
-      canBeScrubbed = canBeScrubbed(connection);
+    }
+    // An update can have grown the file too large to be scrubbed.
+    if (!isUpdate || !PageScrubber.canScrub(Files.size(file))) {
+      Files.write(file, new byte[0]);
+      loadTables(file, maxByteCount);
     }
     // Also without deletions, since an overlay that deletes a row scrubs only its own pages.
-    if (canBeScrubbed) {
+    if (PageScrubber.canScrub(Files.size(file))) {
       PageScrubber.scrubFile(file);
     }
     PageChecksums.writeTrailer(file, diff.getSnapshotId());
@@ -97,29 +96,124 @@ final class SnapshotBuilder {
     try (PageFile source = PageFile.openFile(Objects.requireNonNull(base).getFile());
         OverlayWriter overlay = new OverlayWriter(source, copiedPages, file)) {
       try (StoreConnection connection = StoreConnection.openForWriting(file, overlay)) {
-        applyDiff(connection, file, maxByteCount);
+        updateTables(connection, file, maxByteCount);
       }
       PageScrubber.scrubPages(file, overlay.listPages());
       overlay.writeTrailer(diff.getSnapshotId());
     }
   }
 
-  /** Commits the changes, and returns whether they delete a row. */
-  private boolean applyDiff(StoreConnection connection, Path file, long maxByteCount)
+  private long countChanges() {
+    return IntStream.range(0, getTableCount()).mapToLong(diff::countChanges).sum();
+  }
+
+  private int getTableCount() {
+    return diff.getLayout().tables().size();
+  }
+
+  /** An update keeps free pages, and leaves copies of rows that only a scrub erases. */
+  private boolean prefersUpdate(Snapshot source) throws SQLException {
+    if (source.isOutdated()
+        || countChanges() * 100 > source.getRowCount() * MAX_UPDATE_PERCENT
+        || !PageScrubber.canScrub(2 * source.getByteCount())) {
+      return false;
+    }
+    try (StoreConnection connection = source.openConnection()) {
+      return connection.queryNumber("PRAGMA freelist_count") * 3
+          <= connection.queryNumber("PRAGMA page_count");
+    }
+  }
+
+  /** Applies the diff to the base's pages with SQL. */
+  private void updateTables(StoreConnection connection, Path file, long maxByteCount)
       throws IOException, SQLException {
+    limitSize(connection, maxByteCount);
+    totalWork = countChanges();
+    List<SnapshotProto.SnapshotMetadata.Table> tables =
+        new ArrayList<>(Objects.requireNonNull(base).getMetadata().getTablesList());
+    for (int index = 0; index < getTableCount(); index++) {
+      if (diff.countChanges(index) > 0) {
+        TableUpdater updater = new TableUpdater(connection, diff, index, tables.get(index));
+        tables.set(
+            index, updater.applyDiff(findDeletedRows(connection, index, file), this::addWork));
+      }
+    }
+    commitFile(connection, tables, /* isUpdate= */ true);
+  }
+
+  /** Writes the base's remaining rows and the inserted ones into the empty {@code file}. */
+  private void loadTables(Path file, long maxByteCount) throws IOException, SQLException {
+    List<TableLoader> loaders = new ArrayList<>();
+    try (StoreConnection source = base == null ? null : base.openConnection()) {
+      Map<String, Integer> rootPageNumbers;
+      try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+        limitSize(connection, maxByteCount);
+        for (int index = 0; index < getTableCount(); index++) {
+          loaders.add(createLoader(source, index, file));
+          loaders.getLast().createTables(connection);
+        }
+        rootPageNumbers = connection.readRootPageNumbers();
+        connection.executeSql("COMMIT");
+      }
+      try (PageAppender pages = new PageAppender(file, PageChecksums.countPages(maxByteCount))) {
+        for (TableLoader loader : loaders) {
+          try (PostingSorter sorter =
+              new PostingSorter(getDirectory(file), MemoryBudget.PUBLISH.getBytes())) {
+            loader.loadRows(pages, rootPageNumbers, sorter, this::addWork);
+          }
+        }
+        pages.finishFile();
+      }
+    }
+    try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+      limitSize(connection, maxByteCount);
+      List<SnapshotProto.SnapshotMetadata.Table> tables = new ArrayList<>();
+      for (TableLoader loader : loaders) {
+        tables.add(loader.finishTables(connection));
+      }
+      commitFile(connection, tables, /* isUpdate= */ false);
+    }
+  }
+
+  /** {@code source} reads the base, if there is one. */
+  private TableLoader createLoader(@Nullable StoreConnection source, int tableIndex, Path file)
+      throws IOException, SQLException {
+    List<ValueType> types = StoreSchema.listTypes(diff.getLayout(), tableIndex);
+    SnapshotProto.DiffFooter.Table counts = diff.getCounts(tableIndex);
+    long rowCount = counts.getInsertedCount() - counts.getDeletedCount();
+    StoredRows rows = StoredRows.ofDiff(diff, tableIndex);
+    if (source != null) {
+      BitSet deletedRowIds = findDeletedRows(source, tableIndex, file);
+      rows = StoredRows.ofFile(source, tableIndex, types, deletedRowIds).concatRows(rows);
+      rowCount += Objects.requireNonNull(base).getMetadata().getTables(tableIndex).getRowCount();
+    }
+    totalWork += TableLoader.estimateWork(rowCount, types.size());
+    return new TableLoader(tableIndex, types, rows);
+  }
+
+  private BitSet findDeletedRows(StoreConnection connection, int tableIndex, Path file)
+      throws IOException, SQLException {
+    return diff.findDeletedRows(
+        tableIndex,
+        new RowHashTable(connection, tableIndex),
+        getDirectory(file),
+        TableDiffer.DEFAULT_MAX_HASH_COUNT);
+  }
+
+  private static Path getDirectory(Path file) {
+    return Objects.requireNonNull(file.getParent());
+  }
+
+  private static void limitSize(StoreConnection connection, long maxByteCount) throws SQLException {
     connection.queryNumber(
         "PRAGMA max_page_count = " + Math.max(1, PageChecksums.countPages(maxByteCount)));
-    List<TableWriter> writers = new ArrayList<>();
-    for (int index = 0; index < diff.getLayout().tables().size(); index++) {
-      writers.add(
-          new TableWriter(
-              connection,
-              diff,
-              index,
-              base == null ? null : base.getMetadata().getTables(index),
-              base != null && base.isOutdated()));
-      totalWork += writers.getLast().estimateWork();
-    }
+  }
+
+  private void commitFile(
+      StoreConnection connection,
+      List<SnapshotProto.SnapshotMetadata.Table> tables,
+      boolean isUpdate)
+      throws SQLException {
     SnapshotProto.SnapshotMetadata.Builder metadata =
         SnapshotProto.SnapshotMetadata.newBuilder()
             .setFormatVersion(StoreSchema.FORMAT_VERSION)
@@ -128,36 +222,19 @@ final class SnapshotBuilder {
             .setPeriodRevision(diff.getPeriodRevision())
             .setTokenizerVersion(Words.VERSION)
             .setSnapshotId(diff.getSnapshotId())
-            .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
-    for (TableWriter writer : writers) {
-      metadata.addTables(
-          writer.applyDiff(
-              diff,
-              Objects.requireNonNull(file.getParent()),
-              TableDiffer.DEFAULT_MAX_HASH_COUNT,
-              this::addWork));
-    }
+            .setLayout(LayoutCodec.encodeLayout(diff.getLayout()))
+            .addAllTables(tables);
     if (TableDigest.computeSnapshotId(diff.getLayout(), metadata.getTablesList())
         != diff.getSnapshotId()) {
       throw Messages.createError(
           "the rows do not hash to the snapshot id " + Snapshot.formatId(diff.getSnapshotId()));
     }
-    connection.writeProperties(metadata.build(), buildSummary(connection, writers));
+    connection.writeProperties(metadata.build(), buildSummary(connection, isUpdate));
     connection.executeSql("COMMIT");
-    return writers.stream().anyMatch(TableWriter::hasDeletions);
-  }
-
-  private static boolean hasManyFreePages(StoreConnection connection) throws SQLException {
-    return connection.queryNumber("PRAGMA freelist_count") * 3
-        > connection.queryNumber("PRAGMA page_count");
-  }
-
-  private static boolean canBeScrubbed(StoreConnection connection) throws SQLException {
-    return connection.queryNumber("PRAGMA page_count") < PageScrubber.MAX_PAGE_COUNT;
   }
 
   /** The filters of a changed table are built anew, so that they keep no trace of deleted rows. */
-  private DataSummary buildSummary(StoreConnection connection, List<TableWriter> writers)
+  private DataSummary buildSummary(StoreConnection connection, boolean isUpdate)
       throws SQLException {
     SummaryBuilder summary =
         new SummaryBuilder(
@@ -165,19 +242,19 @@ final class SnapshotBuilder {
             diff.getLayout().computeFingerprint(),
             diff.getPeriodRevision(),
             base == null ? null : base.getSummary());
-    for (int tableIndex = 0; tableIndex < writers.size(); tableIndex++) {
+    for (int tableIndex = 0; tableIndex < getTableCount(); tableIndex++) {
       List<Column> columns = diff.getLayout().tables().get(tableIndex).columns();
       for (int index = 0; index < columns.size(); index++) {
         Column column = columns.get(index);
-        TableWriter writer = writers.get(tableIndex);
         if (column.local()) {
           continue;
         }
         // A shared column without a filter has too many values, and is not tried again.
         if (base != null
-            && !writer.rebuildsIndexes()
+            && isUpdate
             && !base.getLayout().getColumn(new ColumnId(tableIndex, index)).local()
-            && !(writer.hasChanges() && summary.hasPreviousFilter(tableIndex, index))) {
+            && !(diff.countChanges(tableIndex) > 0
+                && summary.hasPreviousFilter(tableIndex, index))) {
           summary.keepFilter(tableIndex, index);
           continue;
         }

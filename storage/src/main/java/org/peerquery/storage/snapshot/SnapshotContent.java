@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Records;
 import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -136,19 +138,19 @@ final class SnapshotContent {
     for (PublishedTable table : StoreSchema.createSchema(layout, metadata).tables()) {
       TableDigest digest =
           new TableDigest(SnapshotProto.SnapshotMetadata.Table.getDefaultInstance());
-      try (RowPacker packer =
-          new RowPacker(
-              layout.tables().get(table.index()), Objects.requireNonNull(file.getParent()))) {
+      Table definition = layout.tables().get(table.index());
+      try (RowNumberer numberer = new RowNumberer(Objects.requireNonNull(file.getParent()))) {
         TableScan.scanCells(
             session,
             table,
             cells -> {
               Row row = table.convertRow(cells);
+              ByteString unnumbered = PackedValues.packRow(row);
               ByteString packed =
-                  equalRows == EqualRows.UNNUMBERED
-                      ? PackedValues.packRow(row)
-                      : packer.packRow(row);
-              if (equalRows != EqualRows.OMITTED || packed.equals(PackedValues.packRow(row))) {
+                  equalRows != EqualRows.UNNUMBERED && Records.lacksKey(definition, row)
+                      ? numberer.numberRow(unnumbered)
+                      : unnumbered;
+              if (equalRows != EqualRows.OMITTED || packed.equals(unnumbered)) {
                 digest.addRow(RowHash.hashRow(packed));
               }
             });

@@ -1,5 +1,6 @@
 package org.peerquery.storage.snapshot;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,6 +17,9 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Records;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.NormalFormMonitor;
@@ -25,6 +29,7 @@ import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
 import org.peerquery.wire.Messages;
+import org.peerquery.wire.PackedValues;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -41,6 +46,7 @@ final class SnapshotExporter {
   private static final long MAX_ROW_BYTES =
       Math.max(ValueLimit.MAX_BYTES, MemoryBudget.EXPORTED_ROW.getBytes());
 
+  private static final int MAX_ESTIMATED_LENGTH = 512;
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
   private static final int MAX_ATTEMPTS_WITHOUT_COPY = 3;
   private static final int MAX_ATTEMPTS = 6;
@@ -201,17 +207,24 @@ final class SnapshotExporter {
       DiffWriter diff)
       throws IOException, SQLException {
     Path directory = Objects.requireNonNull(diffFile.getParent());
-    try (RowPacker packer = new RowPacker(layout.tables().get(table.index()), directory);
+    Table definition = layout.tables().get(table.index());
+    try (StoreConnection connection = usedBase == null ? null : usedBase.openConnection();
         TableDiffer differ =
             new TableDiffer(
-                usedBase, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
+                connection == null ? null : new RowHashTable(connection, table.index()),
+                usedBase == null
+                    ? SnapshotProto.SnapshotMetadata.Table.getDefaultInstance()
+                    : usedBase.getMetadata().getTables(table.index()),
+                diff,
+                directory,
+                TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
       TableScan.scanCells(
           session,
           table,
           cells -> {
-            checkRowLength(table, cells);
             monitor.addRow(table, column -> cells[column]);
-            differ.addRow(packer.packRow(table.convertRow(cells)));
+            Row row = table.convertRow(cells);
+            differ.addRow(packRow(table, row), Records.lacksKey(definition, row));
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }
@@ -232,10 +245,16 @@ final class SnapshotExporter {
     }
   }
 
-  private static void checkRowLength(PublishedTable table, @Nullable Object[] cells) {
+  private static ByteString packRow(PublishedTable table, Row row) {
     long length = 0;
-    for (Object cell : cells) {
-      length += cell instanceof String text ? CodedOutputStream.computeStringSizeNoTag(text) : 0;
+    for (int column = 0; column < row.size(); column++) {
+      if (row.get(column) instanceof String text) {
+        // The exact size of each short text took 8% of an export.
+        length +=
+            text.length() < MAX_ESTIMATED_LENGTH
+                ? text.length()
+                : CodedOutputStream.computeStringSizeNoTag(text);
+      }
     }
     if (length > MAX_ROW_BYTES) {
       throw new PeerQueryException(
@@ -246,6 +265,7 @@ final class SnapshotExporter {
                   length,
                   MAX_ROW_BYTES));
     }
+    return PackedValues.packRow(row);
   }
 
   /** Ends an attempt that is already invalid or delays a writer, and applies the load limit. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.bulk.SpillFile;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.sqlite.PageFile;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
@@ -39,7 +40,7 @@ public final class SnapshotStore implements AutoCloseable {
   private static final String SNAPSHOT_SUFFIX = ".db";
   private static final String BASE_SUFFIX = ".base";
   private static final String DIFF_SUFFIX = ".diff";
-  private static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final String TEMPORARY_SUFFIX = SpillFile.SUFFIX;
 
   /** Matches the names of the files that a store creates. It leaves all others alone. */
   private static final Pattern FILE_NAME_PATTERN =

@@ -135,6 +135,15 @@ final class StoreConnection implements AutoCloseable {
     }
   }
 
+  /** Returns the number of the root page of each table and index, by name. */
+  Map<String, Integer> readRootPageNumbers() throws SQLException {
+    Map<String, Integer> pageNumbers = new HashMap<>();
+    for (String[] row : Jdbc.queryRows(connection, "SELECT name, rootpage FROM sqlite_schema")) {
+      pageNumbers.put(row[0], Integer.parseInt(row[1]));
+    }
+    return pageNumbers;
+  }
+
   SnapshotProto.SnapshotMetadata readMetadata() throws SQLException {
     return Messages.parseMessage(
         SnapshotProto.SnapshotMetadata.parser(), readProperty(METADATA_KEY));

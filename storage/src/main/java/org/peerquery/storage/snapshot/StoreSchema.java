@@ -93,8 +93,19 @@ final class StoreSchema {
   }
 
   private static List<List<ValueType>> listColumnTypes(Layout layout) {
-    return layout.tables().stream()
-        .map(table -> table.columns().stream().map(Column::type).toList())
+    return IntStream.range(0, layout.tables().size())
+        .mapToObj(index -> listTypes(layout, index))
+        .toList();
+  }
+
+  static List<ValueType> listTypes(Layout layout, int tableIndex) {
+    return layout.tables().get(tableIndex).columns().stream().map(Column::type).toList();
+  }
+
+  static List<Integer> listTextColumns(List<ValueType> types) {
+    return IntStream.range(0, types.size())
+        .filter(column -> types.get(column) == ValueType.TEXT)
+        .boxed()
         .toList();
   }
 

@@ -1,13 +1,19 @@
 package org.peerquery.storage.snapshot;
 
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Row;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.summary.SummaryBuilder;
+import org.peerquery.wire.Messages;
+import org.peerquery.wire.PackedValues;
 
 /**
  * Converts between canonical values and the cells of a snapshot's file. Text is text, in NFC, and
@@ -32,6 +38,43 @@ public final class StoredCells {
       case DATE -> value instanceof LocalDate date ? (Object) date.toEpochDay() : null;
       case BOOLEAN -> value instanceof Boolean flag ? (Object) (flag ? 1L : 0L) : null;
     };
+  }
+
+  /** Returns the cells of {@code packedRow} as {@link StoredRows} has them. */
+  static @Nullable Object[] encodeRow(ByteString packedRow, List<ValueType> types) {
+    @Nullable Object[] cells = PackedValues.unpackUndecodedCells(packedRow);
+    if (cells.length != types.size()) {
+      throw Messages.createError("a row has " + cells.length + " cells, not " + types.size());
+    }
+    for (int column = 0; column < cells.length; column++) {
+      Object value = cells[column];
+      ValueType type = types.get(column);
+      if (value == null
+          || (value instanceof byte[] && (type == ValueType.TEXT || type == ValueType.PERIOD))) {
+        continue;
+      }
+      Object cell = encodeValue(value, type);
+      if (cell == null) {
+        throw Messages.createError("a cell is not of the type " + type);
+      }
+      cells[column] = cell instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : cell;
+    }
+    return cells;
+  }
+
+  /** The inverse of {@link #encodeRow}. */
+  static Row decodeRow(@Nullable Object[] cells, List<ValueType> types) {
+    @Nullable Object[] values = new Object[cells.length];
+    for (int column = 0; column < cells.length; column++) {
+      Object cell = decodeText(cells[column]);
+      values[column] = cell == null ? null : decodeValue(cell, types.get(column));
+    }
+    return new Row(values);
+  }
+
+  /** Returns a cell of {@link StoredRows} with its text as a string. */
+  static @Nullable Object decodeText(@Nullable Object cell) {
+    return cell instanceof byte[] text ? new String(text, StandardCharsets.UTF_8) : cell;
   }
 
   /** The first column of {@code cursor} must have no NULL. */

@@ -1,191 +1,188 @@
 package org.peerquery.storage.snapshot;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.proto.SnapshotProto;
 
 /**
- * Writes the diff between one table of a base snapshot and a stream of rows, with a bounded number
- * of row hashes in memory. Used once.
+ * Writes the diff between one table of a base snapshot and a stream of rows, in bounded memory.
+ * Equal rows are kept once, unless they lack a key; see {@link RowNumberer}. Used once.
  *
- * <p>The hash space is split into partitions, so that the base's hashes of each fit the bound. Pass
- * n loads those of partition n. It spills a row to a file for the next pass if its partition is
- * later, or if it is new and the set is full. A row of an earlier partition is therefore new.
+ * <p>A {@link RowMatcher} drops most unchanged rows. The others are spooled, and then compared with
+ * each other and with the base, in one pass for each partition of the hashes.
  */
 final class TableDiffer implements AutoCloseable {
-  /** A set of this size takes 512 MiB, and half as much again while it grows to that. */
-  static final long DEFAULT_MAX_HASH_COUNT = 20_000_000;
-
-  private static final int MAX_BATCHED_ROW_BYTES = 16 << 10;
-  private static final int BUFFER_BYTES = 1 << 16;
+  /** Of one partition. A pass has up to two sets of them, at 24 bytes for each hash. */
+  static final long DEFAULT_MAX_HASH_COUNT = MemoryBudget.ROW_HASHES.getBytes() / 64;
 
   interface ExportCheck {
     /** Throws if the export must end. */
     void checkExport() throws IOException, SQLException;
   }
 
-  private final @Nullable DiffBase base;
-  private final int tableIndex;
   private final DiffWriter diff;
   private final Path directory;
   private final long maxHashCount;
-  private final long baseRowCount;
-  private final long partitionCount;
   private final TableDigest digest;
-  private final List<ByteString> batch = new ArrayList<>();
-  private final List<Path> spillFiles = new ArrayList<>();
-  private RowHashSet hashes;
-  private long passIndex;
-  private @Nullable DataOutputStream spillOutput;
-  private long spilledCount;
+  private final RowSpool spool;
+  private final @Nullable RowHashTable baseHashes;
+  private @Nullable RowMatcher matcher;
 
-  /** {@code directory} receives the temporary files. */
+  /** The rows of the base that remain. */
+  private final BitSet keptRowIds;
+
+  /**
+   * {@code baseHashes} is null and {@code baseTable} empty if there is no base. {@code directory}
+   * receives the temporary files.
+   */
   TableDiffer(
-      @Nullable DiffBase base, int tableIndex, DiffWriter diff, Path directory, long maxHashCount)
-      throws IOException {
-    SnapshotProto.SnapshotMetadata.Table baseTable =
-        base == null
-            ? SnapshotProto.SnapshotMetadata.Table.getDefaultInstance()
-            : base.getMetadata().getTables(tableIndex);
-    this.base = base;
-    this.tableIndex = tableIndex;
+      @Nullable RowHashTable baseHashes,
+      SnapshotProto.SnapshotMetadata.Table baseTable,
+      DiffWriter diff,
+      Path directory,
+      long maxHashCount)
+      throws IOException, SQLException {
+    this.baseHashes = baseHashes;
     this.diff = diff;
     this.directory = directory;
     this.maxHashCount = maxHashCount;
-    baseRowCount = baseTable.getRowCount();
-    partitionCount = Math.max(1, Math.ceilDiv(baseRowCount, maxHashCount));
     digest = new TableDigest(baseTable);
-    hashes = loadPartition();
+    spool = new RowSpool(directory);
+    long anchorBytes = Math.min(MemoryBudget.PUBLISH.getBytes(), maxHashCount * RowHash.BYTES);
+    matcher =
+        baseHashes == null
+            ? null
+            : new RowMatcher(baseHashes, baseTable.getRowCount(), anchorBytes);
+    keptRowIds = matcher == null ? new BitSet() : matcher.getMatchedRowIds();
   }
 
-  void addRow(ByteString packedRow) throws IOException {
-    batch.add(packedRow);
-    if (batch.size() == RowHashSet.PREFETCH_COUNT || packedRow.size() > MAX_BATCHED_ROW_BYTES) {
-      drainBatch();
+  /** {@code packedRow} has no ordinal. */
+  void addRow(ByteString packedRow, boolean lacksKey) throws IOException, SQLException {
+    byte[] bytes = packedRow.toByteArray();
+    RowHash hash = RowHash.hashRow(bytes);
+    if (matcher == null || !matcher.matchRow(hash)) {
+      spool.addRow(bytes, hash, lacksKey);
     }
   }
 
-  /** Runs the remaining passes. */
   SnapshotProto.SnapshotMetadata.Table finishTable(ExportCheck check)
       throws IOException, SQLException {
-    while (true) {
-      drainBatch();
-      hashes.visitUnmarkedHashes(
-          hash -> {
-            diff.deleteRow(hash);
-            digest.removeRow(hash);
-          });
-      closeSpillOutput();
-      long rowCount = spilledCount;
-      if (++passIndex >= partitionCount && rowCount == 0) {
-        return digest.toProto().build();
+    matcher = null;
+    try (RowSpool numberedRows = new RowSpool(directory)) {
+      try (RowNumberer numberer = new RowNumberer(directory)) {
+        insertNewRows(
+            spool,
+            check,
+            (_, packedRow, lacksKey) -> {
+              if (lacksKey) {
+                byte[] bytes = numberer.numberRepetition(packedRow).toByteArray();
+                numberedRows.addRow(bytes, RowHash.hashRow(bytes), false);
+              }
+            });
       }
-      spilledCount = 0;
-      hashes.close();
-      hashes = loadPartition();
-      if (rowCount > 0) {
-        readSpilledRows(spillFiles.getLast(), rowCount, check);
-      }
+      insertNewRows(numberedRows, check, (_, _, _) -> {});
     }
+    if (baseHashes != null) {
+      baseHashes.visitRows(
+          (rowId, hash) -> {
+            if (!keptRowIds.get(rowId)) {
+              diff.deleteRow(hash);
+              digest.removeRow(hash);
+            }
+          });
+    }
+    return digest.toProto().build();
   }
 
   @Override
   public void close() throws IOException {
-    hashes.close();
-    try {
-      closeSpillOutput();
-    } finally {
-      for (Path file : spillFiles) {
-        Files.deleteIfExists(file);
-      }
-    }
+    spool.close();
   }
 
-  private RowHashSet loadPartition() throws IOException {
-    DiffBase source = passIndex < partitionCount ? base : null;
-    RowHashSet loaded =
-        new RowHashSet(directory, source == null ? 0 : baseRowCount / partitionCount);
-    try {
-      if (source != null) {
-        source.loadRowHashes(tableIndex, hash -> computePartition(hash) == passIndex, loaded);
-      }
-      return loaded;
-    } catch (IOException | RuntimeException e) {
-      loaded.close();
-      throw e;
-    }
-  }
-
-  /** Uses {@code low}, because {@link RowHashSet} derives the slot from {@code high}. */
-  private long computePartition(RowHash hash) {
-    return Math.unsignedMultiplyHigh(hash.low(), partitionCount);
-  }
-
-  private void drainBatch() throws IOException {
-    List<RowHash> batchHashes = new ArrayList<>(batch.size());
-    for (ByteString packedRow : batch) {
-      batchHashes.add(RowHash.hashRow(packedRow));
-    }
-    hashes.prefetchSlots(batchHashes);
-    for (int index = 0; index < batch.size(); index++) {
-      RowHash hash = batchHashes.get(index);
-      if (computePartition(hash) > passIndex
-          || (hashes.getSize() >= maxHashCount && !hashes.containsHash(hash))) {
-        spillRow(batch.get(index));
-      } else if (hashes.markHash(hash)) {
-        diff.insertRow(batch.get(index));
-        digest.addRow(hash);
-      }
-    }
-    batch.clear();
-  }
-
-  private void spillRow(ByteString packedRow) throws IOException {
-    DataOutputStream output = spillOutput;
-    if (output == null) {
-      spillFiles.add(SnapshotStore.createTemporaryFile(directory));
-      output =
-          new DataOutputStream(
-              new BufferedOutputStream(Files.newOutputStream(spillFiles.getLast()), BUFFER_BYTES));
-      spillOutput = output;
-    }
-    output.writeInt(packedRow.size());
-    packedRow.writeTo(output);
-    spilledCount++;
-  }
-
-  private void readSpilledRows(Path file, long rowCount, ExportCheck check)
+  /** Passes each row that repeats a kept or inserted one to {@code repetitionVisitor}. */
+  private void insertNewRows(
+      RowSpool rows, ExportCheck check, RowSpool.RowVisitor repetitionVisitor)
       throws IOException, SQLException {
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
-      for (long index = 0; index < rowCount; index++) {
-        byte[] bytes = new byte[input.readInt()];
-        input.readFully(bytes);
-        addRow(UnsafeByteOperations.unsafeWrap(bytes));
-        if (index % SnapshotExporter.ROWS_PER_CHECK == 0) {
-          check.checkExport();
-        }
+    BitSet newRows = new BitSet();
+    BitSet repeatedRows = new BitSet();
+    long partitionCount = Math.ceilDiv(rows.getRowCount(), maxHashCount);
+    for (long index = 0; index < partitionCount; index++) {
+      Partition partition = new Partition(index, partitionCount);
+      try (RowHashSet known = new RowHashSet(directory, rows.getRowCount() / partitionCount)) {
+        addBaseRows(rows, partition, known);
+        known.visitBatches(
+            batch ->
+                rows.visitHashes(
+                    (rowIndex, high, low) -> {
+                      if (partition.containsHash(low)) {
+                        batch.addHash(rowIndex, new RowHash(high, low));
+                      }
+                    }),
+            (rowIndex, hash) -> {
+              switch (known.markHash(hash)) {
+                case ABSENT -> {
+                  newRows.set(rowIndex);
+                  digest.addRow(hash);
+                }
+                case MARKED -> repeatedRows.set(rowIndex);
+                case UNMARKED -> {}
+              }
+            });
       }
+      check.checkExport();
     }
-    Files.delete(file);
+    rows.visitRows(
+        (rowIndex, packedRow, lacksKey) -> {
+          if (newRows.get(rowIndex)) {
+            diff.insertRow(packedRow);
+          } else if (repeatedRows.get(rowIndex)) {
+            repetitionVisitor.visitRow(rowIndex, packedRow, lacksKey);
+          }
+          if ((rowIndex + 1) % SnapshotExporter.ROWS_PER_CHECK == 0) {
+            check.checkExport();
+          }
+        });
   }
 
-  private void closeSpillOutput() throws IOException {
-    DataOutputStream output = spillOutput;
-    spillOutput = null;
-    if (output != null) {
-      output.close();
+  /**
+   * Keeps the base's rows that {@code rows} has in {@code partition}, and adds them to {@code
+   * known}, with a mark if they were kept before.
+   */
+  private void addBaseRows(RowSpool rows, Partition partition, RowHashSet known)
+      throws IOException, SQLException {
+    if (baseHashes == null) {
+      return;
+    }
+    try (RowHashSet spooled = new RowHashSet(directory, rows.getRowCount() / partition.count())) {
+      rows.visitHashes(
+          (_, high, low) -> {
+            if (partition.containsHash(low)) {
+              spooled.addHash(new RowHash(high, low));
+            }
+          });
+      baseHashes.visitRows(
+          (rowId, hash) -> {
+            if (partition.containsHash(hash.low()) && spooled.containsHash(hash)) {
+              if (keptRowIds.get(rowId)) {
+                known.markHash(hash);
+              } else {
+                known.addHash(hash);
+              }
+              keptRowIds.set(rowId);
+            }
+          });
+    }
+  }
+
+  private record Partition(long index, long count) {
+    /** Takes the low half, because {@link RowHashSet} derives the slot from the high one. */
+    boolean containsHash(long low) {
+      return (low >>> Integer.SIZE) * count >>> Integer.SIZE == index;
     }
   }
 }

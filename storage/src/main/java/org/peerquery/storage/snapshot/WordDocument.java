@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.peerquery.logic.Words;
+import org.peerquery.storage.bulk.PostingSorter;
 
 /**
  * The tagged words of one row, as the text that a {@link WordIndex} passes to FTS5. Used by one
@@ -25,6 +26,11 @@ final class WordDocument {
   private byte[] buffer = new byte[INITIAL_BYTES];
   private int size;
 
+  /** The offset of the separator before each word. */
+  private int[] wordOffsets = new int[INITIAL_BYTES];
+
+  private int wordCount;
+
   /** The characters of the texts whose words were added. */
   private int textLength;
 
@@ -32,12 +38,9 @@ final class WordDocument {
 
   void clear() {
     size = 0;
+    wordCount = 0;
     textLength = 0;
     isTruncated = false;
-  }
-
-  boolean isEmpty() {
-    return size == 0;
   }
 
   /** Returns whether a text exceeded {@link WordIndex#MAX_DOCUMENT_LENGTH}. */
@@ -47,29 +50,33 @@ final class WordDocument {
 
   /** Adds the words of {@code text}, and returns its length in characters. Both are in UTF-8. */
   int addText(byte[] tag, byte[] text) {
-    String decoded = isAscii(text) ? null : new String(text, StandardCharsets.UTF_8);
-    int length = decoded == null ? text.length : decoded.length();
+    if (text.length <= WordIndex.MAX_DOCUMENT_LENGTH - textLength && addAsciiWords(tag, text)) {
+      textLength += text.length;
+      return text.length;
+    }
+    String decoded = new String(text, StandardCharsets.UTF_8);
+    int length = decoded.length();
     if (length > WordIndex.MAX_DOCUMENT_LENGTH - textLength) {
       isTruncated = true;
       beginWord(tag, 0);
       return length;
     }
     textLength += length;
-    if (decoded == null) {
-      addAsciiWords(tag, text);
-    } else {
-      for (String spelling : Words.spellText(decoded)) {
-        for (String word : Words.splitWords(spelling)) {
-          addWord(tag, word);
-        }
+    for (String spelling : Words.spellText(decoded)) {
+      for (String word : Words.splitWords(spelling)) {
+        addWord(tag, word);
       }
     }
     return length;
   }
 
-  /** Returns the words, each after a space. A word can repeat. */
-  byte[] toBytes() {
-    return Arrays.copyOf(buffer, size);
+  /** Adds each word after a space to {@code sorter}, and returns their count. A word can repeat. */
+  int addKeys(PostingSorter sorter) {
+    for (int index = 0; index < wordCount; index++) {
+      int end = index + 1 < wordCount ? wordOffsets[index + 1] : size;
+      sorter.addKey(buffer, wordOffsets[index], end - wordOffsets[index]);
+    }
+    return wordCount;
   }
 
   Set<String> listDistinctWords() {
@@ -77,21 +84,32 @@ final class WordDocument {
         Words.splitWords(new String(buffer, 0, size, StandardCharsets.UTF_8)));
   }
 
-  /** Creates no string, which took a third of the time of a word index. */
-  private void addAsciiWords(byte[] tag, byte[] text) {
-    for (int start = 0, end = 0; end <= text.length; end++) {
-      if (end < text.length && ASCII_SPELLINGS[text[end]] != Words.SEPARATOR) {
-        continue;
-      }
-      if (end > start) {
-        int wordEnd = end - start > WordIndex.MAX_WORD_LENGTH ? start : end;
-        beginWord(tag, wordEnd - start);
-        for (int index = start; index < wordEnd; index++) {
-          buffer[size++] = ASCII_SPELLINGS[text[index]];
+  /** Creates no string. Returns false, and adds nothing, unless {@code text} is in ASCII. */
+  private boolean addAsciiWords(byte[] tag, byte[] text) {
+    int initialSize = size;
+    int initialWordCount = wordCount;
+    byte[] spellings = ASCII_SPELLINGS;
+    for (int index = 0; index < text.length; index++) {
+      if (text[index] >= 0 && spellings[text[index]] != Words.SEPARATOR) {
+        beginWord(tag, text.length - index);
+        byte[] target = buffer;
+        int end = size;
+        for (byte code;
+            index < text.length
+                && (code = text[index]) >= 0
+                && (code = spellings[code]) != Words.SEPARATOR;
+            index++) {
+          target[end++] = code;
         }
+        size = end - size > WordIndex.MAX_WORD_LENGTH ? size : end;
       }
-      start = end + 1;
+      if (index < text.length && text[index] < 0) {
+        size = initialSize;
+        wordCount = initialWordCount;
+        return false;
+      }
     }
+    return true;
   }
 
   private void addWord(byte[] tag, String word) {
@@ -107,18 +125,13 @@ final class WordDocument {
     if (requiredBytes > buffer.length) {
       buffer = Arrays.copyOf(buffer, 2 * requiredBytes);
     }
+    if (wordCount == wordOffsets.length) {
+      wordOffsets = Arrays.copyOf(wordOffsets, 2 * wordCount);
+    }
+    wordOffsets[wordCount++] = size;
     buffer[size++] = Words.SEPARATOR;
     for (byte each : tag) {
       buffer[size++] = each;
     }
-  }
-
-  private static boolean isAscii(byte[] text) {
-    for (byte each : text) {
-      if (each < 0) {
-        return false;
-      }
-    }
-    return true;
   }
 }

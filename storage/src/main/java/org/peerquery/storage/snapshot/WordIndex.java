@@ -4,11 +4,11 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.sqlite.SqliteStatement;
 
@@ -38,9 +38,6 @@ final class WordIndex {
   private final String selectSql;
   private final WordDocument document = new WordDocument();
 
-  /** By text column, the length of the current document's value, or -1 for NULL. */
-  private final int[] textLengths;
-
   /** {@code textColumns} must not be empty. */
   WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
     this.connection = connection;
@@ -51,7 +48,6 @@ final class WordIndex {
         textColumns.stream()
             .map(column -> formatColumnTag(column).getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
-    this.textLengths = new int[textColumns.size()];
     this.selectSql =
         "SELECT id, %s FROM %s"
             .formatted(
@@ -74,47 +70,24 @@ final class WordIndex {
     return Character.toString(column < 26 ? 'a' + column : 0x100 + column);
   }
 
-  void dropIndex() throws SQLException {
-    connection.executeSql("DROP TABLE IF EXISTS " + postings);
-    connection.executeSql("DROP TABLE IF EXISTS " + vocabulary);
-  }
-
-  /**
-   * Indexes all rows, and returns the columns whose values exceed {@code longTextLength} characters
-   * on average.
-   */
-  List<Integer> buildIndex(int longTextLength, LongConsumer rowListener) throws SQLException {
+  /** Creates the empty tables, which a {@link TableLoader} fills. */
+  void createTables() throws SQLException {
     connection.executeSql(
         "CREATE VIRTUAL TABLE %s USING fts5(words, content = '', columnsize = 0, detail = none, tokenize = ascii)"
             .formatted(postings));
+    connection.executeSql(
+        "CREATE TABLE %s (word TEXT PRIMARY KEY) WITHOUT ROWID".formatted(vocabulary));
+  }
+
+  /** Inserts the remaining {@code blocks} of the loaded segment, by their ids. */
+  void finishTables(Map<Long, byte[]> blocks) throws SQLException {
+    for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
+      connection.executeUpdate(
+          "INSERT INTO " + postings + "_data VALUES (?, ?)", block.getKey(), block.getValue());
+    }
     setOption("automerge", 0);
     setOption("hashsize", BUFFER_BYTES);
     setOption("secure-delete", 1);
-    long[] excessLengths = new long[textColumns.size()];
-    String insertSql = formatInsertSql();
-    try (SqliteStatement rows = connection.openCursor(selectSql)) {
-      while (rows.advanceRow()) {
-        loadDocument(rows);
-        for (int index = 0; index < textLengths.length; index++) {
-          excessLengths[index] += textLengths[index] < 0 ? 0 : textLengths[index] - longTextLength;
-        }
-        if (!document.isEmpty()) {
-          connection.executeUpdate(insertSql, rows.readValue(0), document.toBytes());
-        }
-        rowListener.accept(1);
-      }
-    }
-    mergeSegments();
-    connection.executeSql(
-        "CREATE TABLE %s (word TEXT PRIMARY KEY) WITHOUT ROWID".formatted(vocabulary));
-    connection.executeSql(
-        "CREATE VIRTUAL TABLE temp.terms USING fts5vocab(main, %s, row)".formatted(postings));
-    connection.executeSql("INSERT INTO %s SELECT term FROM temp.terms".formatted(vocabulary));
-    connection.executeSql("DROP TABLE temp.terms");
-    return IntStream.range(0, excessLengths.length)
-        .filter(index -> excessLengths[index] > 0)
-        .mapToObj(textColumns::get)
-        .toList();
   }
 
   /**
@@ -168,14 +141,25 @@ final class WordIndex {
     return hash;
   }
 
-  /** Indexes the stored row {@code rowId}. */
-  void insertRow(long rowId) throws SQLException {
-    updateRow(rowId, formatInsertSql(), "INSERT OR IGNORE INTO " + vocabulary + " VALUES (?)");
-  }
-
-  /** Removes the row {@code rowId}, which must still be stored. Needs {@link #finishUpdate}. */
-  void deleteRow(long rowId) throws SQLException {
-    updateRow(rowId, formatDeleteSql(), "INSERT OR IGNORE INTO temp.deleted_words VALUES (?)");
+  /**
+   * Writes the words in which two versions of a row differ. Each has the cells of {@link
+   * StoredRows}, or is null if the row is absent. Needs {@link #finishUpdate}.
+   */
+  void updateRow(
+      long rowId, @Nullable Object @Nullable [] oldCells, @Nullable Object @Nullable [] newCells)
+      throws SQLException {
+    Set<String> oldWords = listWords(oldCells);
+    Set<String> newWords = listWords(newCells);
+    if (oldWords.equals(newWords)) {
+      return;
+    }
+    // FTS5 counts rows and words, and refuses to delete more than were inserted.
+    if (!oldWords.isEmpty()) {
+      writeWords(rowId, oldWords, newWords, formatDeleteSql(), "temp.deleted_words");
+    }
+    if (!newWords.isEmpty()) {
+      writeWords(rowId, newWords, oldWords, formatInsertSql(), vocabulary);
+    }
   }
 
   void beginUpdate() throws SQLException {
@@ -258,31 +242,35 @@ final class WordIndex {
   }
 
   /**
-   * Runs {@code postingsSql} for the stored row {@code rowId}, and {@code wordSql} for each of its
-   * words. FTS5 refuses to delete more words than were inserted, so none is passed twice.
+   * Runs {@code postingsSql} for the {@code words} that are not kept, and lists them in a table.
    */
-  private void updateRow(long rowId, String postingsSql, String wordSql) throws SQLException {
+  private void writeWords(
+      long rowId, Set<String> words, Set<String> keptWords, String postingsSql, String wordTable)
+      throws SQLException {
+    List<String> changedWords = words.stream().filter(word -> !keptWords.contains(word)).toList();
+    connection.executeUpdate(postingsSql, rowId, String.join(" ", changedWords));
+    for (String word : changedWords) {
+      connection.executeUpdate("INSERT OR IGNORE INTO " + wordTable + " VALUES (?)", word);
+    }
+  }
+
+  private Set<String> listWords(@Nullable Object @Nullable [] cells) {
     document.clear();
-    try (SqliteStatement row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
-      if (row.advanceRow()) {
-        loadDocument(row);
+    for (int index = 0; cells != null && index < columnTags.length; index++) {
+      if (cells[textColumns.get(index)] instanceof byte[] text) {
+        document.addText(columnTags[index], text);
       }
     }
-    Set<String> words = document.listDistinctWords();
-    if (!words.isEmpty()) {
-      connection.executeUpdate(
-          postingsSql, rowId, String.join(" ", words).getBytes(StandardCharsets.UTF_8));
-    }
-    for (String word : words) {
-      connection.executeUpdate(wordSql, word);
-    }
+    return document.listDistinctWords();
   }
 
   private void loadDocument(SqliteStatement row) throws SQLException {
     document.clear();
     for (int index = 0; index < columnTags.length; index++) {
       byte[] text = row.readBytes(index + 1);
-      textLengths[index] = text == null ? -1 : document.addText(columnTags[index], text);
+      if (text != null) {
+        document.addText(columnTags[index], text);
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -45,10 +46,18 @@ class TableDifferTest {
             new SnapshotStore(directory.resolve("store"), new EvaluatorCounters());
         DiffWriter diff = new DiffWriter(diffFile)) {
       Snapshot base = exportBase(store, BASE_ROW_COUNT);
-      try (TableDiffer differ =
-          new TableDiffer(hasBase ? base : null, 0, diff, spillDirectory, maxHashCount)) {
+      try (StoreConnection connection = base.openConnection();
+          TableDiffer differ =
+              new TableDiffer(
+                  hasBase ? new RowHashTable(connection, 0) : null,
+                  hasBase
+                      ? base.getMetadata().getTables(0)
+                      : SnapshotProto.SnapshotMetadata.Table.getDefaultInstance(),
+                  diff,
+                  spillDirectory,
+                  maxHashCount)) {
         for (long value : values) {
-          differ.addRow(packValue(value));
+          differ.addRow(packValue(value), /* lacksKey= */ false);
         }
         assertThat(differ.finishTable(() -> {}).getRowCount()).isEqualTo(Set.copyOf(values).size());
       }
@@ -91,8 +100,7 @@ class TableDifferTest {
   }
 
   @Test
-  void writerDeletesInPassesOfTheHashLimit() throws Exception {
-    Path copy = directory.resolve("copy.db");
+  void deletedRowsAreFoundInPassesOfTheHashLimit() throws Exception {
     try (SnapshotStore store =
         new SnapshotStore(directory.resolve("store"), new EvaluatorCounters())) {
       Snapshot base = exportBase(store, 20_000);
@@ -100,19 +108,13 @@ class TableDifferTest {
       Snapshot target =
           store.exportSnapshot(
               SqliteFixture.openCatalog(directory, "tables: all"), base, SnapshotProgress.IGNORED);
-      List<Long> workCounts = new ArrayList<>();
       try (DiffFile diff = new DiffFile(store.findDiffFile(target.getId()));
-          StoreConnection connection =
-              StoreConnection.openForWriting(Files.copy(base.getFile(), copy))) {
-        TableWriter writer =
-            new TableWriter(connection, diff, 0, base.getMetadata().getTables(0), false);
+          StoreConnection connection = base.openConnection()) {
+        BitSet rowIds = diff.findDeletedRows(0, new RowHashTable(connection, 0), directory, 90);
 
-        assertThat(writer.applyDiff(diff, directory, 90, workCounts::add))
-            .isEqualTo(target.getMetadata().getTables(0));
-        assertThat(connection.queryNumber("SELECT count(*) FROM t0")).isOne();
+        assertThat(rowIds.cardinality()).isEqualTo(19_999);
+        assertThat(rowIds.nextSetBit(0)).isEqualTo(2);
       }
-      // A chunk of deletions reports 0 when it is read, and a deleted row reports 1.
-      assertThat(workCounts.indexOf(1L)).isLessThan(workCounts.lastIndexOf(0L));
     }
   }
 
