@@ -28,8 +28,6 @@ final class MemberReads {
   /** One core assembles so many goals in about 100 ms. */
   private static final int MIN_PARALLEL_GOAL_COUNT = 3_000;
 
-  private record Prediction(MemberRead read, SubqueryResult result) {}
-
   private final Dispatch dispatch;
   private final SummaryChecker checker;
   private final CallScope scope;
@@ -38,7 +36,7 @@ final class MemberReads {
   private final long startNanos;
   private final List<MemberRead> subqueryReads = new ArrayList<>();
   private final List<MemberRequest> firstRequests = new ArrayList<>();
-  private final List<Prediction> predictions = new ArrayList<>();
+  private final Predictions predictions;
   private int liveCount;
   private int confirmedCount;
 
@@ -49,6 +47,7 @@ final class MemberReads {
     this.recordReads = new RecordReads(dispatch, this, cache);
     this.collector = dispatch.collector();
     this.startNanos = dispatch.header().deadline().getStartNanos();
+    this.predictions = new Predictions(checker, collector, startNanos, this::handleMismatch);
   }
 
   /** {@code manifest} is null if the peer of {@code subquery} is live. */
@@ -58,10 +57,12 @@ final class MemberReads {
     // A peer counts the requests of a shared snapshot, so it must receive each.
     DataSummary summary = selection.snapshot() == null ? dispatch.findSummary(peer) : null;
     boolean isConfirmed = manifest != null;
+    SummaryChecker.Entry entry =
+        manifest == null && summary != null ? checker.getEntry(peer, startNanos) : null;
     if (manifest == null) {
       liveCount++;
       SummaryChecker.Observation observation =
-          summary == null ? null : checker.findObservation(peer, startNanos);
+          entry == null ? null : entry.findObservation(startNanos);
       if (summary != null && observation != null && observation.failure() == null) {
         isConfirmed = observation.summaryId() == summary.getId();
         confirmedCount += isConfirmed ? 1 : 0;
@@ -82,8 +83,7 @@ final class MemberReads {
       if (isConfirmed) {
         collector.presetResult(index, empty);
       } else {
-        presetResult(
-            new MemberRead(index, subquery, null, summary, selection.filters(), false), empty);
+        predictions.addResult(index, subquery, summary, Objects.requireNonNull(entry), empty);
       }
       return;
     }
@@ -102,7 +102,7 @@ final class MemberReads {
     if (read.isConfirmed()) {
       collector.presetResult(read.index(), result);
     } else {
-      predictions.add(new Prediction(read, result));
+      addPrediction(read, result);
     }
   }
 
@@ -128,7 +128,7 @@ final class MemberReads {
             : Priority.BATCHED;
     scope.sendRequests(firstRequests, livePriority);
     recordReads.startFetches(scope, livePriority);
-    predictions.forEach(this::confirmPrediction);
+    predictions.confirmResults();
   }
 
   /**
@@ -143,7 +143,8 @@ final class MemberReads {
     if (isCurrent || read.isConfirmed()) {
       collector.setResult(read.index(), result);
     } else {
-      confirmPrediction(new Prediction(read, result));
+      addPrediction(read, result);
+      predictions.confirmResults();
     }
   }
 
@@ -199,23 +200,27 @@ final class MemberReads {
         });
   }
 
-  private void confirmPrediction(Prediction prediction) {
-    MemberRead read = prediction.read;
-    checker.awaitObservation(
-        read.getPeer(),
-        startNanos,
-        observation -> {
-          if (observation.failure() == UnreachedReason.TIMEOUT
-              && QueryBudget.waitsForSlowPeers(dispatch.header().deadline())) {
-            // A check fails as soon as its peer is silent, but a subquery waits.
-            sendSubquery(read.omitSummary(dispatch.selection().filters()));
-          } else if (observation.failure() != null) {
-            collector.setResult(read.index(), SubqueryResult.ofFailure(observation.failure()));
-          } else if (observation.summaryId() == Objects.requireNonNull(read.summary()).getId()) {
-            collector.setResult(read.index(), prediction.result);
-          } else {
-            resendSubquery(read);
-          }
-        });
+  private void addPrediction(MemberRead read, SubqueryResult result) {
+    predictions.addResult(
+        read.index(),
+        read.subquery(),
+        Objects.requireNonNull(read.summary()),
+        checker.getEntry(read.getPeer(), startNanos),
+        result);
+  }
+
+  private void handleMismatch(
+      int index, PeerSubquery subquery, DataSummary summary, @Nullable UnreachedReason failure) {
+    List<Selection.Filter> filters = dispatch.selection().filters();
+    MemberRead read = new MemberRead(index, subquery, null, summary, filters, false);
+    if (failure == null) {
+      resendSubquery(read);
+    } else if (failure == UnreachedReason.TIMEOUT
+        && QueryBudget.waitsForSlowPeers(dispatch.header().deadline())) {
+      // A check fails as soon as its peer is silent, but a subquery waits.
+      sendSubquery(read.omitSummary(filters));
+    } else {
+      collector.setResult(index, SubqueryResult.ofFailure(failure));
+    }
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
@@ -38,22 +37,32 @@ final class SummaryChecker {
    */
   record Observation(long sweepNanos, long summaryId, @Nullable UnreachedReason failure) {}
 
-  private record Waiter(long startNanos, Consumer<Observation> listener) {}
+  /** Waits for the observations of several peers. */
+  interface Waiter {
+    /** Reads the observations that have arrived, and returns whether it needs no further ones. */
+    boolean readObservations();
+  }
 
-  private static final class Entry {
-    final Target check;
-    final List<Waiter> waiters = new ArrayList<>();
-    volatile @Nullable Observation observation;
+  /** The checks of one peer. */
+  static final class Entry {
+    private final Target check;
+    private volatile @Nullable Observation observation;
 
-    /** The start of the last query that needed this peer. */
-    volatile long neededNanos = System.nanoTime();
+    /** The start of a recent query that needed this peer. */
+    private volatile long neededNanos = System.nanoTime();
 
-    @Nullable Sweep lastSweep;
+    private @Nullable Sweep lastSweep;
 
-    Entry(String peer) {
+    /** Whether a waiter needs the next sweep. */
+    private boolean isRequested;
+
+    private boolean isRemoved;
+
+    private Entry(String peer) {
       check = Target.ofCheck(peer);
     }
 
+    /** Returns null unless the peer has answered a sweep since {@code startNanos}. Thread-safe. */
     @Nullable Observation findObservation(long startNanos) {
       Observation last = observation;
       return last != null && last.sweepNanos - startNanos > 0 ? last : null;
@@ -65,8 +74,12 @@ final class SummaryChecker {
   private final FlushScheduler scheduler;
   private final Runnable sweepTask = this::startSweep;
 
-  /** Only the event loop adds and removes entries. */
+  /** Only the event loop removes entries. */
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+
+  private List<Waiter> waiters = new ArrayList<>();
+  private boolean isNotificationQueued;
+  private boolean isSweepRequested;
 
   /** The queries since the last sweep. */
   private int queryCount;
@@ -92,56 +105,85 @@ final class SummaryChecker {
   }
 
   /**
-   * Returns null unless {@code peer} has answered a sweep since {@code startNanos}. Thread-safe.
+   * Keeps {@code peer} in the sweeps, for a query that began at {@code startNanos}. Thread-safe.
    */
-  @Nullable Observation findObservation(String peer, long startNanos) {
+  Entry getEntry(String peer, long startNanos) {
     Entry entry = entries.get(peer);
     if (entry == null) {
-      return null;
+      return entries.computeIfAbsent(peer, Entry::new);
     }
-    entry.neededNanos = startNanos;
-    return entry.findObservation(startNanos);
+    // A write for each query would move the entry between the cores' caches.
+    if (startNanos - entry.neededNanos > IDLE_NANOS / 2) {
+      entry.neededNanos = startNanos;
+    }
+    return entry;
   }
 
-  /** Passes {@code listener} such an observation, at once if there is one. On the event loop. */
-  void awaitObservation(String peer, long startNanos, Consumer<Observation> listener) {
-    Entry entry = entries.computeIfAbsent(peer, Entry::new);
-    Observation observation = entry.findObservation(startNanos);
-    if (observation != null) {
-      listener.accept(observation);
-      return;
+  /**
+   * Returns {@code entry} or its successor, which gets an observation since {@code startNanos}. On
+   * the event loop.
+   */
+  Entry requestObservation(Entry entry, long startNanos) {
+    Entry current = entry.isRemoved ? getEntry(entry.check.peer(), startNanos) : entry;
+    if (current.lastSweep == null || current.lastSweep.startNanos - startNanos <= 0) {
+      current.isRequested = true;
+      if (!isSweepRequested) {
+        isSweepRequested = true;
+        scheduler.requestFlush(sweepTask);
+      }
     }
-    entry.waiters.add(new Waiter(startNanos, listener));
-    if (entry.lastSweep == null || entry.lastSweep.startNanos - startNanos <= 0) {
-      scheduler.requestFlush(sweepTask);
+    return current;
+  }
+
+  /** Calls {@code waiter} now, and after each reply until it is done. On the event loop. */
+  void addWaiter(Waiter waiter) {
+    if (!waiter.readObservations()) {
+      waiters.add(waiter);
     }
+  }
+
+  private void notifyWaiters() {
+    isNotificationQueued = false;
+    List<Waiter> notified = waiters;
+    waiters = new ArrayList<>(notified.size());
+    notified.forEach(this::addWaiter);
   }
 
   private void startSweep() {
     long nowNanos = System.nanoTime();
-    entries
-        .values()
-        .removeIf(entry -> entry.waiters.isEmpty() && nowNanos - entry.neededNanos > IDLE_NANOS);
-    if (!entries.isEmpty()) {
-      new Sweep(nowNanos).sendChecks();
+    List<Entry> checked = new ArrayList<>(entries.size());
+    for (Entry entry : entries.values()) {
+      if (entry.isRequested || nowNanos - entry.neededNanos <= IDLE_NANOS) {
+        checked.add(entry);
+      } else {
+        entry.isRemoved = true;
+        entries.remove(entry.check.peer());
+      }
+    }
+    isSweepRequested = false;
+    if (!checked.isEmpty()) {
+      new Sweep(nowNanos, checked).sendChecks();
     }
     queryCount = 0;
   }
 
   private final class Sweep implements ResultListener {
     private final long startNanos;
-    private final List<Entry> checked = List.copyOf(entries.values());
+    private final List<Entry> checked;
     private final Deadline deadline = Deadline.afterMillis(SWEEP_TIMEOUT_MILLIS);
-    private int pendingCount = checked.size();
+    private int pendingCount;
 
-    Sweep(long startNanos) {
+    Sweep(long startNanos, List<Entry> checked) {
       this.startNanos = startNanos;
+      this.checked = checked;
+      this.pendingCount = checked.size();
     }
 
     void sendChecks() {
       List<Target> targets = new ArrayList<>(checked.size());
       for (Entry entry : checked) {
         entry.lastSweep = this;
+        entry.isRequested = false;
         targets.add(entry.check);
       }
       Future<?> timer =
@@ -174,11 +216,9 @@ final class SummaryChecker {
         return;
       }
       entry.observation = observation;
-      // A listener can add waiters, at the end.
-      for (int index = entry.waiters.size() - 1; index >= 0; index--) {
-        if (startNanos - entry.waiters.get(index).startNanos > 0) {
-          entry.waiters.remove(index).listener.accept(observation);
-        }
+      if (!isNotificationQueued && !waiters.isEmpty() && !eventLoop.isShuttingDown()) {
+        isNotificationQueued = true;
+        eventLoop.execute(SummaryChecker.this::notifyWaiters);
       }
     }
   }
