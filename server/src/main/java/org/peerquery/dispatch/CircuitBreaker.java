@@ -84,6 +84,16 @@ public final class CircuitBreaker implements SubqueryEvaluator {
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    submitTasks(tasks, listener, /* mayRunInline= */ false);
+  }
+
+  @Override
+  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    submitTasks(tasks, listener, /* mayRunInline= */ true);
+  }
+
+  private void submitTasks(
+      List<Task> tasks, Consumer<List<Completion>> listener, boolean mayRunInline) {
     TrackedBatch batch;
     List<Task> submitted;
     synchronized (this) {
@@ -93,7 +103,11 @@ public final class CircuitBreaker implements SubqueryEvaluator {
       submitted = tasks.stream().map(batch::trackTask).toList();
       pendingBatches.add(batch);
     }
-    delegate.submitBatch(submitted, batch::handleCompletions);
+    if (mayRunInline) {
+      delegate.submitInlineBatch(submitted, batch::handleCompletions);
+    } else {
+      delegate.submitBatch(submitted, batch::handleCompletions);
+    }
     if (batch.wasOpen) {
       CompletableFuture.delayedExecutor(OPEN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(batch::timeOutTasks);

@@ -64,6 +64,16 @@ public final class LiveEvaluator implements SubqueryEvaluator, AutoCloseable {
     }
   }
 
+  @Override
+  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    DatabaseEvaluator current = findEvaluator(requestAdmission());
+    if (current != null) {
+      current.submitInlineBatch(tasks, listener);
+    } else {
+      submitBatch(tasks, listener);
+    }
+  }
+
   private void runBatch(
       CompletableFuture<Boolean> check, List<Task> tasks, Consumer<List<Completion>> listener) {
     DatabaseEvaluator current = findEvaluator(check);

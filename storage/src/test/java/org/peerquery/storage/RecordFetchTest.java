@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,8 +32,10 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotProgress;
@@ -69,10 +73,12 @@ class RecordFetchTest {
   private Snapshot snapshot;
   private DatabaseEvaluator live;
   private Layout liveLayout;
+  private Path liveDirectory;
 
   @BeforeEach
   void publishSnapshot(@TempDir Path directory) throws Exception {
     Catalog catalog = SqliteFixture.createCatalog(directory, SQL, "tables: all");
+    liveDirectory = directory;
     liveLayout = catalog.getLayout();
     live = new DatabaseEvaluator(catalog);
     store = new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters());
@@ -133,6 +139,32 @@ class RecordFetchTest {
   }
 
   @Test
+  void liveFetchRunsInTheCallingThreadUnlessTheFileIsLockedOrChanged() throws Exception {
+    SqliteFixture.assumeWatchable(liveDirectory);
+    List<Goal> goals = List.of(createGoal(createAnchor(LARGE_TABLE), 0));
+    Supplier<Task> task = () -> createFetch(liveLayout, goals, createSelection(9_001, 10));
+    waitUntil(
+        "a fetch runs inline",
+        () -> {
+          List<Thread> threads = new ArrayList<>();
+          assertThat(submitInline(live, task.get(), threads).join().rows()).isEmpty();
+          return threads.contains(Thread.currentThread());
+        });
+
+    try (Connection writer = SqliteFixture.openWriter(liveDirectory)) {
+      Jdbc.executeSql(writer, "INSERT INTO t3 VALUES (9001, 1, 1)");
+      List<Thread> threads = new ArrayList<>();
+      assertThat(submitInline(live, task.get(), threads).join().rows()).hasSize(1);
+
+      Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
+      CompletableFuture<SubqueryResult> blocked = submitInline(live, task.get(), threads);
+      Jdbc.executeSql(writer, "ROLLBACK");
+      blocked.join();
+      assertThat(threads).hasSize(2).last().isNotEqualTo(Thread.currentThread());
+    }
+  }
+
+  @Test
   void largeFetchLeavesTheCallingThread() {
     List<Goal> goals = List.of(createGoal(createAnchor(LARGE_TABLE), 1));
     List<Thread> threads = new ArrayList<>();
@@ -182,14 +214,20 @@ class RecordFetchTest {
 
   /** Adds the thread that delivers the result to {@code threads}. */
   private SubqueryResult submitInline(List<Goal> goals, Selection selection, List<Thread> threads) {
+    return submitInline(snapshot, createFetch(snapshot.getLayout(), goals, selection), threads)
+        .join();
+  }
+
+  private static CompletableFuture<SubqueryResult> submitInline(
+      SubqueryEvaluator evaluator, Task task, List<Thread> threads) {
     CompletableFuture<SubqueryResult> result = new CompletableFuture<>();
-    snapshot.submitInlineBatch(
-        List.of(createFetch(snapshot.getLayout(), goals, selection)),
+    evaluator.submitInlineBatch(
+        List.of(task),
         completions -> {
           threads.add(Thread.currentThread());
           result.complete(completions.getFirst().result());
         });
-    return result.join();
+    return result;
   }
 
   private static Task createFetch(Layout layout, List<Goal> goals, Selection selection) {

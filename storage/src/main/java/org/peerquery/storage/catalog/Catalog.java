@@ -475,7 +475,8 @@ public final class Catalog {
         : readWithSchemaLock(session, digest, this::rebuildSchema);
   }
 
-  private boolean matchesSnapshot(Schema candidate, Session session, long digest)
+  /** Returns whether {@code candidate} describes the snapshot, whose schema has {@code digest}. */
+  public boolean matchesSnapshot(Schema candidate, Session session, long digest)
       throws SQLException {
     return candidate.digest() == digest
         && !hasFailedKeyCheck

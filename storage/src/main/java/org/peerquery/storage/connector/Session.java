@@ -39,6 +39,14 @@ public interface Session extends AutoCloseable, SqlReader {
    */
   long beginSnapshot(BooleanSupplier interruption) throws SQLException;
 
+  /**
+   * Like {@link #beginSnapshot}, if the previous snapshot is still current and can be read without
+   * a lock or a new connection. Otherwise it returns null, and starts nothing.
+   */
+  default @Nullable Long resumeSnapshot(BooleanSupplier interruption) {
+    return null;
+  }
+
   /** Asks that no write invalidate the next snapshot, even if that delays a writer. */
   default void preferLocks() {}
 

@@ -142,8 +142,7 @@ public final class BatchQueue {
 
   /**
    * Runs the leading record fetches of {@code tasks} in the calling thread, which saves two thread
-   * switches, and returns their completions. Runs none if tasks are waiting or running. The data
-   * must be immutable.
+   * switches, and returns their completions. Runs none if tasks are waiting or running.
    */
   List<Completion> runInline(List<Task> tasks) {
     if (hasQueuedBatch() || !workerLock.tryLock()) {

@@ -160,6 +160,17 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    submitTasks(tasks, listener, /* mayRunInline= */ false);
+  }
+
+  @Override
+  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    // A throttled database has no cache, and a server would keep the caller waiting.
+    submitTasks(tasks, listener, isImmutable || (cache != null && serverWatch == null));
+  }
+
+  private void submitTasks(
+      List<Task> tasks, Consumer<List<Completion>> listener, boolean mayRunInline) {
     counters.addCount(Counter.SUBQUERIES, tasks.size());
     batchQueue.recordActivity();
     List<Task> independentTasks = new ArrayList<>(tasks.size());
@@ -175,19 +186,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     if (independentTasks.isEmpty()) {
       return;
     }
-    screenTasks(independentTasks, listener);
-  }
-
-  @Override
-  public void submitInlineBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
-    List<Completion> completions = isImmutable ? batchQueue.runInline(tasks) : List.of();
-    if (!completions.isEmpty()) {
-      counters.addCount(Counter.SUBQUERIES, completions.size());
-      listener.accept(completions);
-    }
-    if (completions.size() < tasks.size()) {
-      submitBatch(tasks.subList(completions.size(), tasks.size()), listener);
-    }
+    screenTasks(independentTasks, listener, mayRunInline);
   }
 
   @Override
@@ -220,7 +219,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   }
 
   /** Completes the tasks that need no SQL, and queues the others. */
-  private void screenTasks(List<Task> tasks, Consumer<List<Completion>> listener) {
+  private void screenTasks(
+      List<Task> tasks, Consumer<List<Completion>> listener, boolean mayRunInline) {
     List<Completion> completions = new ArrayList<>(tasks.size());
     List<Task> remaining = new ArrayList<>();
     VersionedCache.Contents contents = findContents();
@@ -235,7 +235,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       }
     }
     if (cache == null || contents == null || completions.isEmpty()) {
-      queueTasks(tasks, listener, completions);
+      queueTasks(tasks, listener, completions, mayRunInline);
     } else {
       cache.confirmContents(
           contents,
@@ -243,15 +243,23 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
               queueTasks(
                   isCurrent ? remaining : tasks,
                   listener,
-                  isCurrent ? completions : new ArrayList<>()));
+                  isCurrent ? completions : new ArrayList<>(),
+                  mayRunInline));
     }
   }
 
   private void queueTasks(
-      List<Task> tasks, Consumer<List<Completion>> listener, List<Completion> completions) {
+      List<Task> tasks,
+      Consumer<List<Completion>> listener,
+      List<Completion> completions,
+      boolean mayRunInline) {
     counters.addCount(Counter.CACHED_SUBQUERIES, completions.size());
-    Batch batch = new Batch(tasks, listener, completions, System.nanoTime());
-    if (tasks.isEmpty()) {
+    List<Completion> finished = mayRunInline ? batchQueue.runInline(tasks) : List.of();
+    completions.addAll(finished);
+    Batch batch =
+        new Batch(
+            tasks.subList(finished.size(), tasks.size()), listener, completions, System.nanoTime());
+    if (batch.tasks().isEmpty()) {
       batch.deliverCompletions(completions);
     } else {
       batchQueue.submitBatch(batch);

@@ -142,7 +142,7 @@ public final class Worker implements AutoCloseable {
       var _ = session.takeSlowAccess();
       try {
         List<Completion> completions = attemptTasks(tasks, sliceNanos, lockHoldNanos);
-        if (completions != null) {
+        if (completions != null || inlineEndNanos != null) {
           return completions;
         }
         invalidCount++;
@@ -342,9 +342,12 @@ public final class Worker implements AutoCloseable {
     session.close();
   }
 
-  /** Returns null if the snapshot was invalid. */
+  /** Returns null if the snapshot was invalid, or if an inline fetch would have to open one. */
   private @Nullable List<Completion> attemptTasks(
       List<Task> tasks, long sliceNanos, long lockHoldNanos) throws SQLException {
+    if (!inSnapshot && inlineEndNanos != null && !isImmutable() && !resumeSnapshot()) {
+      return null;
+    }
     if (!inSnapshot) {
       waitForSnapshot(tasks.getFirst().deadline());
     }
@@ -494,6 +497,22 @@ public final class Worker implements AutoCloseable {
         LockSupport.parkNanos(Catalog.LOCK_RETRY_NANOS);
       }
     }
+  }
+
+  /** Returns false if the snapshot would need a lock, a connection or another schema. */
+  private boolean resumeSnapshot() throws SQLException {
+    Schema schema = catalog.getSchema();
+    Long digest =
+        cache != null && cache.belongsTo(schema) ? session.resumeSnapshot(interruption) : null;
+    if (digest == null) {
+      return false;
+    }
+    inSnapshot = true;
+    counters.addCount(Counter.SNAPSHOTS, 1);
+    if (!catalog.matchesSnapshot(schema, session, digest)) {
+      endSnapshot();
+    }
+    return inSnapshot;
   }
 
   private void beginSnapshot() throws SQLException {

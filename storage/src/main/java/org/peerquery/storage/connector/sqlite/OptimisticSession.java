@@ -122,6 +122,26 @@ public final class OptimisticSession implements Session {
     return schemaDigest;
   }
 
+  @Override
+  public @Nullable Long resumeSnapshot(BooleanSupplier interruption) {
+    if (version == null || !immutable.isOpen() || requiresLock || isInvalid) {
+      return null;
+    }
+    try {
+      Observation observation = watch.observeFiles();
+      if (observation.isLocked()
+          || !observation.isSelfContained()
+          || !version.equals(observation.version())) {
+        return null;
+      }
+    } catch (IOException unreadable) {
+      return null;
+    }
+    this.interruption = interruption;
+    reader = immutable;
+    return schemaDigest;
+  }
+
   /** Under SQLite's own SHARED lock, a file with a rollback journal is one committed state. */
   @Override
   public void detachSnapshot(Path file) throws IOException, SQLException {
@@ -363,7 +383,7 @@ public final class OptimisticSession implements Session {
   /** A commit that is only in the log leaves the file, and so this snapshot, intact. */
   private boolean isFileUnchanged() {
     try {
-      return version != null && version.database().equals(FileStatus.readStatus(watch.getPath()));
+      return version != null && version.database().equals(watch.readDatabaseStatus());
     } catch (IOException missing) {
       return false;
     }

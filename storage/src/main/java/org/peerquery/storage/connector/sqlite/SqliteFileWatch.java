@@ -341,7 +341,7 @@ public final class SqliteFileWatch implements StateWatch {
     }
   }
 
-  private FileStatus readDatabaseStatus() throws IOException {
+  synchronized FileStatus readDatabaseStatus() throws IOException {
     if (databaseReader == null) {
       databaseReader = new StatusReader(path);
     }

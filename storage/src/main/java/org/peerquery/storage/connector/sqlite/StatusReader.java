@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,30 +30,24 @@ final class StatusReader {
     final MemorySegment function;
     final MemorySegment name;
     final MemorySegment buffer;
-    long[] words = new long[STAT_WORD_COUNT];
-    long[] previousWords = new long[STAT_WORD_COUNT];
+    final ByteBuffer bytes;
+    final ByteBuffer knownBytes = ByteBuffer.allocateDirect(STAT_WORD_COUNT * Long.BYTES);
 
     NativeStat(MemorySegment function, Path path) throws IOException {
       Arena arena = Arena.ofAuto();
       this.function = function;
       name = CLibrary.encodePath(path, arena);
       buffer = arena.allocate(JAVA_LONG, STAT_WORD_COUNT);
+      bytes = buffer.asByteBuffer();
     }
 
     /** Returns false if {@code lstat} fails. */
-    boolean readWords() {
+    boolean readBytes() {
       try {
-        if (CLibrary.callFunction(function, name.address(), buffer.address(), 0) != 0) {
-          return false;
-        }
+        return CLibrary.callFunction(function, name.address(), buffer.address(), 0) == 0;
       } finally {
         Reference.reachabilityFence(this);
       }
-      long[] oldest = previousWords;
-      previousWords = words;
-      words = oldest;
-      MemorySegment.copy(buffer, JAVA_LONG, 0, words, 0, STAT_WORD_COUNT);
-      return true;
     }
   }
 
@@ -68,13 +62,14 @@ final class StatusReader {
     FileStatus previous = known;
     known = null;
     if (stat != null) {
-      if (!stat.readWords()) {
+      if (!stat.readBytes()) {
         return null;
       }
-      if (previous != null && Arrays.equals(stat.words, stat.previousWords)) {
+      if (previous != null && stat.bytes.equals(stat.knownBytes)) {
         known = previous;
         return previous;
       }
+      stat.knownBytes.put(0, stat.bytes, 0, stat.bytes.capacity());
     }
     try {
       FileStatus status = FileStatus.readStatus(path);
