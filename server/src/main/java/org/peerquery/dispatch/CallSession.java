@@ -79,6 +79,11 @@ abstract class CallSession implements MessageStream.Listener {
     replyByteCount += reply.getSerializedSize();
   }
 
+  /** Sends an encoded batch of replies. */
+  final void sendPayload(byte[] payload) {
+    stream.sendData(payload);
+  }
+
   final boolean isWritable() {
     return stream.isWritable();
   }

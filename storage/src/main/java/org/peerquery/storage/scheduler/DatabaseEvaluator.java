@@ -196,8 +196,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     if (cache == null || contents == null) {
       listener.accept(null);
     } else {
-      cache.confirmContents(
-          contents, isCurrent -> listener.accept(isCurrent ? contents.summary() : null));
+      cache.confirmContents(contents, listener);
     }
   }
 
@@ -239,11 +238,11 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     } else {
       cache.confirmContents(
           contents,
-          isCurrent ->
+          summary ->
               queueTasks(
-                  isCurrent ? remaining : tasks,
+                  summary != null ? remaining : tasks,
                   listener,
-                  isCurrent ? completions : new ArrayList<>(),
+                  summary != null ? completions : new ArrayList<>(),
                   mayRunInline));
     }
   }

@@ -107,18 +107,31 @@ public final class VersionedCache {
   }
 
   /**
-   * Tells {@code listener} whether the database is unlocked and still as {@code contents} describe
-   * it, and drops them if it has changed. See {@link StateWatch#checkVersion}.
+   * Passes {@code listener} the summary of {@code contents} if the database is unlocked and still
+   * as they describe it, and else null. Drops them if it has changed. See {@link
+   * StateWatch#checkVersion}.
    */
-  public void confirmContents(Contents contents, Consumer<Boolean> listener) {
-    watch.checkVersion(
-        contents.version,
-        status -> {
-          if (status == Status.CHANGED) {
-            dropContents(contents.version);
-          }
-          listener.accept(status == Status.CURRENT);
-        });
+  public void confirmContents(Contents contents, Consumer<@Nullable DataSummary> listener) {
+    watch.checkVersion(contents.version, new Confirmation(contents, listener));
+  }
+
+  /** Each check creates one, and C1 would allocate a lambda through a slow native call. */
+  private final class Confirmation implements Consumer<Status> {
+    private final Contents contents;
+    private final Consumer<@Nullable DataSummary> listener;
+
+    Confirmation(Contents contents, Consumer<@Nullable DataSummary> listener) {
+      this.contents = contents;
+      this.listener = listener;
+    }
+
+    @Override
+    public void accept(Status status) {
+      if (status == Status.CHANGED) {
+        dropContents(contents.version);
+      }
+      listener.accept(status == Status.CURRENT ? contents.summary : null);
+    }
   }
 
   /** See {@link SubqueryEvaluator#awaitChange}. */
