@@ -172,7 +172,7 @@ final class QueryRouterTest {
                 response ->
                     response.handle(
                         (_, failure) -> {
-                          // The throttle lasts 250 ms from a miss, which polling could overlook.
+                          // The throttle lasts 500 ms from a miss, which polling could overlook.
                           wasThrottled.compareAndSet(false, asker.router.shedRequest(0));
                           return QueryRouter.getErrorCode(failure);
                         }))

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.DoubleToIntFunction;
 import java.util.function.Supplier;
 import org.peerquery.execute.ExecutionPermit;
 import org.peerquery.model.Deadline;
@@ -69,12 +69,12 @@ public final class AdmissionController {
     int searchLimit = Math.max(MIN_CORE_LIMIT, 3 * coreCount / 4);
     searches =
         createSemaphore(
-            () -> Math.min(searchLimit, queryLimit.getLagLimit()),
+            _ -> Math.min(searchLimit, queryLimit.getLagLimit()),
             0.75,
             "more queries of new shapes are arriving than can be planned; retry later");
     largeQueries =
         createSemaphore(
-            () -> Math.max(MIN_CORE_LIMIT, coreCount / 2),
+            _ -> Math.max(MIN_CORE_LIMIT, coreCount / 2),
             0.5,
             "other queries with many rows are running; retry later, or add a condition or LIMIT");
   }
@@ -96,7 +96,7 @@ public final class AdmissionController {
   }
 
   private static FairSemaphore createSemaphore(
-      IntSupplier limit, double askerShare, String refusalMessage) {
+      DoubleToIntFunction limit, double askerShare, String refusalMessage) {
     return new FairSemaphore(
         limit, askerShare, FairSemaphore.createRefusal(refusalMessage), System::nanoTime);
   }
@@ -116,7 +116,9 @@ public final class AdmissionController {
         () -> {
           long pauseNanos = measurePauseNanos() - startPauseNanos;
           queryLimit.recordLag(
-              System.nanoTime() - startNanos - pauseNanos, queries.getRunningCount());
+              System.nanoTime() - startNanos - pauseNanos,
+              queries.getRunningCount(),
+              queries.getRefusedShare());
           synchronized (this) {
             isProbingLag = false;
           }

@@ -28,7 +28,13 @@ final class ClientShares {
   /** Bounds a sample, so that it takes three costly queries to make a client costly. */
   private static final double MAX_LOG_RATIO = Math.log(24);
 
-  private static final double CLIENT_COST_WEIGHT = 1.0 / 4;
+  private static final double MAX_CLIENT_COST_WEIGHT = 1.0 / 4;
+
+  /**
+   * A busy client's cost is averaged over this time, since some of its queries in a row are slow by
+   * chance.
+   */
+  private static final double CLIENT_COST_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The usual cost follows a general slowdown sooner than any client's does. */
   private static final double USUAL_COST_WEIGHT = 1.0 / 16;
@@ -76,13 +82,14 @@ final class ClientShares {
 
   /** The state of one client, which the lock of its {@link ClientShares} guards. */
   final class Share {
-    final FairSemaphore permits = new FairSemaphore(this::getLimit, 1, REFUSAL, nanoClock);
+    final FairSemaphore permits = new FairSemaphore(_ -> getLimit(), 1, REFUSAL, nanoClock);
     private int queryCount;
     private int suspendedCount;
     private double window = 1;
     private double logCostRatio;
     private int overloadCount;
     private long overloadEndNanos = nanoClock.getAsLong();
+    private long answerNanos = nanoClock.getAsLong();
     private long endNanos;
 
     int getLimit() {
@@ -125,13 +132,16 @@ final class ClientShares {
             logRatio
                 * Math.max(
                     isCostly() ? COSTLY_SAMPLE_WEIGHT : USUAL_COST_WEIGHT, 1.0 / ++sampleCount);
-        logCostRatio +=
-            CLIENT_COST_WEIGHT * (Math.min(MAX_LOG_RATIO, logCost - usualLogCost) - logCostRatio);
+        long nowNanos = nanoClock.getAsLong();
+        double weight =
+            Math.min(MAX_CLIENT_COST_WEIGHT, (nowNanos - answerNanos) / CLIENT_COST_WINDOW_NANOS);
+        answerNanos = nowNanos;
+        logCostRatio += weight * (Math.min(MAX_LOG_RATIO, logCost - usualLogCost) - logCostRatio);
         overloadCount = hasOverload ? Math.min(MIN_CONSECUTIVE_OVERLOADS, overloadCount + 1) : 0;
         boolean isCause =
             overloadCount == MIN_CONSECUTIVE_OVERLOADS || (hasOverload && overloadsMember());
         if (isCause) {
-          overloadEndNanos = nanoClock.getAsLong() + EXPIRY_NANOS;
+          overloadEndNanos = nowNanos + EXPIRY_NANOS;
         }
         if (isCause || (isContended && sharesByClient.size() > 1)) {
           window = Math.max(1, Math.min(window, runningCount) / 2);

@@ -10,13 +10,13 @@ import java.util.function.LongSupplier;
  * refuse, which saves both a round trip. Thread-safe.
  *
  * <p>Each client has a token bucket. A refusal takes a token, and an answer adds {@link
- * #TOKENS_PER_ANSWER}, so the bucket empties only while the coordinators still get several times
- * the queries that they can answer. See journal/admission.md.
+ * #TOKENS_PER_ANSWER}, so the bucket empties only while the coordinators still get over twice the
+ * queries that they can answer. See journal/admission.md.
  */
 public final class ClientThrottle {
   static final int MAX_TOKEN_COUNT = 8;
-  static final int TOKENS_PER_ANSWER = 2;
-  static final int TOKENS_PER_SECOND = 4;
+  static final int TOKENS_PER_ANSWER = 1;
+  static final int TOKENS_PER_SECOND = 2;
 
   private record Bucket(double tokenCount, long updateNanos) {}
 

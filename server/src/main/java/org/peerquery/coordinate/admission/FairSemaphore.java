@@ -8,7 +8,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.DoubleToIntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
@@ -35,7 +35,7 @@ final class FairSemaphore {
   private record Waiter(
       String asker, String client, long urgentNanos, CompletableFuture<Boolean> grant) {}
 
-  private final IntSupplier limit;
+  private final DoubleToIntFunction limit;
   private final double askerShare;
   private final CompletionException refusal;
   private final LongSupplier nanoClock;
@@ -53,9 +53,15 @@ final class FairSemaphore {
   private boolean isGranting;
   private boolean wasLastGrantUrgent;
 
-  /** One asker gets at most {@code askerShare} of {@code limit}. */
+  /**
+   * @param limit gives the limit for the share of the recent arrivals that were refused
+   * @param askerShare the part of the limit that one asker can get
+   */
   FairSemaphore(
-      IntSupplier limit, double askerShare, CompletionException refusal, LongSupplier nanoClock) {
+      DoubleToIntFunction limit,
+      double askerShare,
+      CompletionException refusal,
+      LongSupplier nanoClock) {
     this.limit = limit;
     this.askerShare = askerShare;
     this.refusal = refusal;
@@ -69,6 +75,10 @@ final class FairSemaphore {
 
   synchronized int getRunningCount() {
     return runningCount;
+  }
+
+  synchronized double getRefusedShare() {
+    return refusedShare;
   }
 
   /** Takes a permit even if that exceeds the limit. */
@@ -150,7 +160,7 @@ final class FairSemaphore {
    */
   private synchronized @Nullable Waiter takeWaiter() {
     String asker =
-        runningCount >= limit.getAsInt()
+        runningCount >= limit.applyAsInt(refusedShare)
             ? null
             : waiters.getPeers().stream()
                 .min(Comparator.comparingInt(this::getAskerRunningCount))
@@ -209,7 +219,7 @@ final class FairSemaphore {
   }
 
   private boolean canRun(String asker) {
-    int maxCount = limit.getAsInt();
+    int maxCount = limit.applyAsInt(refusedShare);
     return runningCount < maxCount && getAskerRunningCount(asker) < askerShare * maxCount;
   }
 

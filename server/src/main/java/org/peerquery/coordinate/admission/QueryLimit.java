@@ -18,6 +18,7 @@ final class QueryLimit {
 
   private static final double TARGET_LATENCY_SECONDS = 1;
   private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
+  private static final double MIN_TARGET_FACTOR = 0.4;
 
   private static final long THROUGHPUT_WINDOW_SECONDS = 2;
   private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -42,12 +43,14 @@ final class QueryLimit {
     lastAnswerNanos = nanoClock.getAsLong();
   }
 
-  synchronized int getLimit() {
+  synchronized int getLimit(double refusedShare) {
     return Math.min(
         getLagLimit(),
         startDelayNanos < SATURATED_START_DELAY_NANOS
             ? computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT)
-            : computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT));
+            : computeLimit(
+                SATURATED_TARGET_LATENCY_SECONDS * computeTargetFactor(refusedShare),
+                MIN_SATURATED_LIMIT));
   }
 
   synchronized int getLagLimit() {
@@ -75,8 +78,8 @@ final class QueryLimit {
    * Records how long a task waited for the event loop while {@code runningCount} queries ran. One
    * long wait may be a pause of the process, so only consecutive ones lower the limit.
    */
-  synchronized void recordLag(long lagNanos, int runningCount) {
-    boolean isLagging = lagNanos > MAX_LAG_NANOS;
+  synchronized void recordLag(long lagNanos, int runningCount, double refusedShare) {
+    boolean isLagging = lagNanos > MAX_LAG_NANOS * computeTargetFactor(refusedShare);
     if (!isLagging) {
       lagLimit = Math.min(MAX_LIMIT, lagLimit * (lagNanos < IDLE_LAG_NANOS ? 1.25 : 1.05));
     } else if (wasLagging) {
@@ -91,6 +94,14 @@ final class QueryLimit {
         * Math.exp(
             (double) (lastAnswerNanos - nanoClock.getAsLong())
                 / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
+  }
+
+  /**
+   * Short targets give more answers under overload, and long ones refuse fewer queries below it. So
+   * they fall as {@code refusedShare} of the arriving queries grows.
+   */
+  private static double computeTargetFactor(double refusedShare) {
+    return Math.max(MIN_TARGET_FACTOR, 1 - 3 * refusedShare);
   }
 
   private int computeLimit(double targetLatencySeconds, int minLimit) {

@@ -56,7 +56,7 @@ final class AdmissionControllerTest {
       queryLimit.recordStartDelay(TimeUnit.SECONDS.toNanos(1));
       admitAtOnce("peer" + index % 3).setSuspended(true);
     }
-    assertThat(queryLimit.getLimit()).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
+    assertThat(queryLimit.getLimit(0)).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
   }
 
   @Test

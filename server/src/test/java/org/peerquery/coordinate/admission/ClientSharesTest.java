@@ -28,6 +28,7 @@ final class ClientSharesTest {
     recordAnswers(modest, USUAL_NANOS, /* isContended= */ true);
     Share costly = addQueries("bonn", CONNECTION_COUNT);
     for (int index = 0; index < 20; index++) {
+      nowNanos.addAndGet(50 * USUAL_NANOS);
       costly.recordAnswer(50 * USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
       modest.recordAnswer(USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
     }
@@ -38,10 +39,13 @@ final class ClientSharesTest {
   }
 
   @Test
-  void oneSlowQueryMakesNoClientCostly() {
+  void fewSlowQueriesMakeNoBusyClientCostly() {
     recordAnswers(addQueries("jena", 1), USUAL_NANOS, /* isContended= */ true);
     Share share = addQueries("bonn", 1);
-    share.recordAnswer(100 * USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
+    for (int index = 0; index < 10; index++) {
+      nowNanos.addAndGet(USUAL_NANOS);
+      share.recordAnswer(100 * USUAL_NANOS, /* isContended= */ true, /* hasOverload= */ false);
+    }
     assertThat(share.getLimit()).isEqualTo(ClientShares.MIN_LIMIT);
   }
 
@@ -51,6 +55,7 @@ final class ClientSharesTest {
         IntStream.range(0, 20).mapToObj(index -> addQueries("peer" + index, 1)).toList();
     for (long costNanos : List.of(USUAL_NANOS, 100 * USUAL_NANOS)) {
       for (int index = 0; index < 10 * clients.size(); index++) {
+        nowNanos.addAndGet(costNanos);
         Share share = clients.get(index % clients.size());
         share.recordAnswer(costNanos, /* isContended= */ true, /* hasOverload= */ false);
         assertThat(share.getLimit()).isEqualTo(clients.size() - 1);

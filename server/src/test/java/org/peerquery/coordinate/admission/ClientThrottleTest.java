@@ -12,9 +12,8 @@ final class ClientThrottleTest {
   private final ClientThrottle throttle = new ClientThrottle(nowNanos::get);
 
   @Test
-  void shedsNothingWhileAThirdOfTheQueriesAreAnswered() {
+  void shedsNothingWhileHalfOfTheQueriesAreAnswered() {
     for (int index = 0; index < 100; index++) {
-      throttle.recordRefusal(1);
       throttle.recordRefusal(1);
       assertThat(throttle.isShedding(1)).isFalse();
       throttle.recordAnswer(1);

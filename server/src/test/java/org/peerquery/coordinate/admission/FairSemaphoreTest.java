@@ -82,7 +82,7 @@ final class FairSemaphoreTest {
   }
 
   private FairSemaphore createSemaphore(int limit) {
-    return new FairSemaphore(() -> limit, 1, FairSemaphore.createRefusal("full"), nowNanos::get);
+    return new FairSemaphore(_ -> limit, 1, FairSemaphore.createRefusal("full"), nowNanos::get);
   }
 
   /** Each request holds its permit for one tick. */

@@ -14,32 +14,33 @@ final class QueryLimitTest {
   private final QueryLimit limit = new QueryLimit(nowNanos::get);
 
   @Test
-  void followsTheAnswersOfOneSecondOrOfHalfOfItOnSaturatedCores() {
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+  void followsTheAnswersOfOneSecondOrOfLessOnSaturatedCores() {
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_LIMIT);
     recordAnswers(200);
-    assertThat(limit.getLimit()).isBetween(195, 205);
+    assertThat(limit.getLimit(0)).isBetween(195, 205);
     saturateCores();
-    assertThat(limit.getLimit()).isBetween(95, 105);
+    assertThat(limit.getLimit(0)).isBetween(95, 105);
+    assertThat(limit.getLimit(0.5)).isBetween(35, 45);
     nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_SATURATED_LIMIT);
   }
 
   @Test
   void onePauseIsNoSaturation() {
     limit.recordStartDelay(LONG_LAG_NANOS);
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_LIMIT);
   }
 
   @Test
   void fallsWhileTheEventLoopLagsButNotAfterOnePause() {
-    limit.recordLag(LONG_LAG_NANOS, 60);
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
-    limit.recordLag(LONG_LAG_NANOS, 60);
-    assertThat(limit.getLimit()).isEqualTo(30);
-    IntStream.range(0, 10).forEach(_ -> limit.recordLag(LONG_LAG_NANOS, 60));
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LAGGING_LIMIT);
-    IntStream.range(0, 13).forEach(_ -> limit.recordLag(0, 4));
-    assertThat(limit.getLimit()).isEqualTo(QueryLimit.MIN_LIMIT);
+    limit.recordLag(LONG_LAG_NANOS, 60, 0);
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_LIMIT);
+    limit.recordLag(LONG_LAG_NANOS, 60, 0);
+    assertThat(limit.getLimit(0)).isEqualTo(30);
+    IntStream.range(0, 10).forEach(_ -> limit.recordLag(LONG_LAG_NANOS, 60, 0));
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_LAGGING_LIMIT);
+    IntStream.range(0, 13).forEach(_ -> limit.recordLag(0, 4, 0));
+    assertThat(limit.getLimit(0)).isEqualTo(QueryLimit.MIN_LIMIT);
   }
 
   private void recordAnswers(int answersPerSecond) {
