@@ -102,6 +102,7 @@ public final class Cluster implements AutoCloseable {
     if (!jvmOptions.equals(saved.jvmOptions())) {
       launcher.checkChangedOptions(
           listRunningProfiles(cluster, localPeers),
+          cluster.peers().size(),
           saved.listPeerOptions(),
           directory.root().resolve("jvm-trial"));
     }

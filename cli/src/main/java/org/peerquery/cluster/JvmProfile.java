@@ -24,15 +24,12 @@ enum JvmProfile {
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xmn96m -Xms160m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
-  VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
-  /**
-   * Holds the compiled graph, its memos and the plan cache. A search allocates tens of megabytes,
-   * which only a young generation of several times that frees cheaply.
-   */
+  VOTER("planning", JvmProfile.G1_OPTIONS + " -Xmn24m -Xms64m -Xmx1g"),
+  /** Holds the compiled graph, its memos and the plan cache. */
   COORDINATOR(
       "planning",
       JvmProfile.G1_OPTIONS
-          + " -Xms256m -Xmn128m -XX:MinHeapFreeRatio=60 -XX:MaxHeapFreeRatio=80 -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
+          + " -XX:MinHeapFreeRatio=60 -XX:MaxHeapFreeRatio=80 -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 
@@ -65,7 +62,7 @@ enum JvmProfile {
    * generation once.
    */
   private static final String G1_OPTIONS =
-      "-XX:+UseG1GC -Xmn24m -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=1 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
+      "-XX:+UseG1GC -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=1 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
 
   /**
    * Uses the client compiler alone. The methods that were hot in the training run are compiled at
@@ -75,12 +72,24 @@ enum JvmProfile {
       "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
 
   /**
-   * A coordinator's pauses delay every query; see journal/tail-latency.md. Eight threads keep them
-   * short for a larger young generation, which halves the collector's work; see
-   * journal/query-overhead.md. Such a host has few coordinators, so each needs larger caches.
+   * A coordinator's pauses delay every query, and more threads keep them short. Such a host has few
+   * coordinators, so each needs larger caches. See journal/coordinator-heap.md.
    */
   private static final String LARGE_HOST_OPTIONS =
-      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6 -XX:MaxNewSize=512m -XX:MaxGCPauseMillis=20 -XX:ErgoHeapSizeLimit=12g";
+      "-XX:ParallelGCThreads=16 -XX:ConcGCThreads=2 -XX:CICompilerCount=6 -XX:ErgoHeapSizeLimit=18g";
+
+  /** A search allocates tens of megabytes, which a smaller young generation would promote. */
+  private static final String SMALL_NETWORK_OPTIONS = "-Xms256m -Xmn128m";
+
+  /**
+   * The coordinator of a large network fills its heap anyway. On a busy host G1 misses any pause
+   * goal and shrinks the young generation, so that it promotes the tables of each running search. A
+   * fixed size prevents that. See journal/coordinator-heap.md.
+   */
+  private static final String LARGE_NETWORK_OPTIONS =
+      "-XX:InitialRAMPercentage=60 -XX:MaxHeapFreeRatio=100 -XX:NewRatio=8 -XX:MaxTenuringThreshold=1 -XX:MaxGCPauseMillis=60";
+
+  private static final int MIN_LARGE_NETWORK_MEMBER_COUNT = 100;
 
   private static final int MIN_LARGE_HOST_CORE_COUNT = 16;
 
@@ -131,10 +140,14 @@ enum JvmProfile {
     return cacheName;
   }
 
-  List<String> listOptions(int coreCount) {
+  List<String> listOptions(int coreCount, int memberCount) {
     String hostOptions = usesC2(coreCount) ? "" : C1_OPTIONS;
-    if (this == COORDINATOR && coreCount >= MIN_LARGE_HOST_CORE_COUNT) {
-      hostOptions = LARGE_HOST_OPTIONS;
+    if (this == COORDINATOR) {
+      hostOptions =
+          (memberCount >= MIN_LARGE_NETWORK_MEMBER_COUNT
+                  ? LARGE_NETWORK_OPTIONS
+                  : SMALL_NETWORK_OPTIONS)
+              + (coreCount >= MIN_LARGE_HOST_CORE_COUNT ? " " + LARGE_HOST_OPTIONS : "");
     }
     return List.of((options + " " + hostOptions).split(" "));
   }

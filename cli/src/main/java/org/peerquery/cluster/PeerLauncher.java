@@ -59,7 +59,9 @@ public final class PeerLauncher {
   public ProcessBuilder createProcessBuilder(
       String name, AddressBook members, StateDirectory state, Path configFile) {
     JvmProfile profile = selectProfile(name, members, configFile);
-    List<String> command = createJvmCommand(profile, profile.selectExtraOptions(extraOptions));
+    List<String> command =
+        createJvmCommand(
+            profile, members.listMembers().size(), profile.selectExtraOptions(extraOptions));
     command.addAll(
         List.of(
             PeerMain.class.getName(),
@@ -76,7 +78,8 @@ public final class PeerLauncher {
    * Has a trial JVM accept the options of each of {@code profiles}, unless they are in {@code
    * savedOptions}.
    */
-  void checkChangedOptions(Set<JvmProfile> profiles, List<String> savedOptions, Path trialDirectory)
+  void checkChangedOptions(
+      Set<JvmProfile> profiles, int memberCount, List<String> savedOptions, Path trialDirectory)
       throws IOException, InterruptedException {
     for (JvmProfile profile : profiles) {
       List<String> saved = profile.selectExtraOptions(savedOptions);
@@ -87,7 +90,7 @@ public final class PeerLauncher {
       // An agent's port or a log file can be in use by a running peer.
       extras.removeIf(
           option -> saved.contains(option) && option.matches("-(D|agent|javaagent|Xlog|Xrun).*"));
-      List<String> command = createJvmCommand(profile, extras);
+      List<String> command = createJvmCommand(profile, memberCount, extras);
       command.addAll(List.of("--dry-run", PeerMain.class.getName()));
       ProcessBuilder builder = new ProcessBuilder(command);
       builder.environment().put("CLASSPATH", RuntimeCache.getClassPath());
@@ -95,10 +98,10 @@ public final class PeerLauncher {
     }
   }
 
-  private List<String> createJvmCommand(JvmProfile profile, List<String> extras) {
+  private List<String> createJvmCommand(JvmProfile profile, int memberCount, List<String> extras) {
     List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
     command.addAll(JvmProfile.COMMON_OPTIONS);
-    command.addAll(profile.listOptions(Parallel.CORE_COUNT));
+    command.addAll(profile.listOptions(Parallel.CORE_COUNT, memberCount));
     command.addAll(nativeLibraryOptions);
     if (extras.stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
       command.addAll(cache.listAotOptions(profile));

@@ -13,8 +13,16 @@ final class JvmProfileTest {
     assertThat(listC1Profiles(2)).containsExactly(JvmProfile.ORDINARY);
   }
 
+  /** A fixed initial size or young generation would stop the JVM, or leave it no old generation. */
+  @Test
+  void coordinatorOfALargeNetworkNamesNoSizeThatASmallerMaximumContradicts() {
+    assertThat(JvmProfile.COORDINATOR.listOptions(32, 800))
+        .contains("-XX:NewRatio=8")
+        .noneMatch(option -> option.matches("-Xm[sn].*"));
+  }
+
   private static Stream<JvmProfile> listC1Profiles(int coreCount) {
     return Stream.of(JvmProfile.values())
-        .filter(profile -> profile.listOptions(coreCount).contains("-XX:TieredStopAtLevel=1"));
+        .filter(profile -> profile.listOptions(coreCount, 4).contains("-XX:TieredStopAtLevel=1"));
   }
 }
