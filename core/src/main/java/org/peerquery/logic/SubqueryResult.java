@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MappingPath;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
@@ -16,13 +17,15 @@ import org.peerquery.model.UnreachedReason;
  * @param failure null only if the peer reported the end of its results or of the page
  * @param stateId equal in two results of one peer only if they are of the same committed state
  * @param cutoff null unless the coordinator has cut the page short, possibly to no rows
+ * @param paths those that derive the rows, or null if any of the subquery's may
  */
 public record SubqueryResult(
     List<Row> rows,
     boolean hasMore,
     @Nullable UnreachedReason failure,
     long stateId,
-    @Nullable Cutoff cutoff) {
+    @Nullable Cutoff cutoff,
+    @Nullable List<MappingPath> paths) {
   /** No row of a later page has an earlier value than {@code nextValue} in the leading sort key. */
   public record Cutoff(@Nullable Object nextValue) {}
 
@@ -33,7 +36,7 @@ public record SubqueryResult(
 
   public SubqueryResult(
       List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId) {
-    this(rows, hasMore, failure, stateId, null);
+    this(rows, hasMore, failure, stateId, null, null);
   }
 
   /** Creates a result that names no state yet. */
@@ -42,7 +45,7 @@ public record SubqueryResult(
   }
 
   public SubqueryResult withStateId(long newStateId) {
-    return new SubqueryResult(rows, hasMore, failure, newStateId, cutoff);
+    return new SubqueryResult(rows, hasMore, failure, newStateId, cutoff, paths);
   }
 
   /** Returns whether the two differ at most in their state and in the order of their rows. */
@@ -52,6 +55,20 @@ public record SubqueryResult(
         && Objects.equals(cutoff, other.cutoff)
         && rows.size() == other.rows.size()
         && new HashSet<>(rows).containsAll(other.rows);
+  }
+
+  /** Ignores the paths, which depend on where the rows were computed. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SubqueryResult result
+        && stateId == result.stateId
+        && rows.equals(result.rows)
+        && hasSameRows(result);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(rows, stateId);
   }
 
   public static SubqueryResult ofFailure(UnreachedReason reason) {

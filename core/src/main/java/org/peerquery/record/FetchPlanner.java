@@ -1,6 +1,7 @@
 package org.peerquery.record;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,7 +67,7 @@ final class FetchPlanner {
   private final List<RecordFetch> fetches = new ArrayList<>(1);
 
   /** An empty list stands for features whose filters no record passes. */
-  private final Map<List<Integer>, List<RecordFetch>> fetchesByFeatures = new HashMap<>();
+  private final Map<BitSet, List<RecordFetch>> fetchesByFeatures = new HashMap<>();
 
   FetchPlanner(
       RecordSchema schema,
@@ -82,25 +83,29 @@ final class FetchPlanner {
 
   /** Returns null if the filters do not narrow the anchor rows of a goal. */
   @Nullable List<RecordFetch> listFetches(List<int[]> goals) {
-    for (int[] goal : goals) {
-      List<Integer> filteredFeatures = listFilteredFeatures(goal);
-      if (filteredFeatures == null) {
+    BitSet filteredFeatures = new BitSet(features.size());
+    for (int goalIndex = 0; goalIndex < goals.size(); goalIndex++) {
+      int[] goal = goals.get(goalIndex);
+      if (!selectFilteredFeatures(goal, filteredFeatures)) {
         continue;
       }
-      List<RecordFetch> goalFetches =
-          fetchesByFeatures.computeIfAbsent(filteredFeatures, this::findFetches);
+      List<RecordFetch> goalFetches = fetchesByFeatures.get(filteredFeatures);
       if (goalFetches == null) {
-        return null;
+        goalFetches = findFetches(listBits(filteredFeatures));
+        if (goalFetches == null) {
+          return null;
+        }
+        fetchesByFeatures.put((BitSet) filteredFeatures.clone(), goalFetches);
       }
       for (RecordFetch fetch : goalFetches) {
-        fetch.addGoal(goal, features);
+        fetch.addGoal(goalIndex, goal, features);
       }
     }
     return fetches;
   }
 
   /** Returns null if the filters of {@code filteredFeatures} do not narrow the anchor rows. */
-  private @Nullable List<RecordFetch> findFetches(List<Integer> filteredFeatures) {
+  private @Nullable List<RecordFetch> findFetches(int[] filteredFeatures) {
     List<Condition> conditions = listConditions(filteredFeatures);
     if (conditions == null) {
       return List.of();
@@ -117,25 +122,38 @@ final class FetchPlanner {
     return conditions.isEmpty() ? null : List.of(findFetch(conditions));
   }
 
-  /** Returns null if {@code goal} has no row that passes the filters. */
-  private @Nullable List<Integer> listFilteredFeatures(int[] goal) {
-    List<Integer> filtered = new ArrayList<>(2);
+  private static int[] listBits(BitSet bits) {
+    int[] indexes = new int[bits.cardinality()];
+    for (int position = 0, index = -1; position < indexes.length; position++) {
+      index = bits.nextSetBit(index + 1);
+      indexes[position] = index;
+    }
+    return indexes;
+  }
+
+  /** Returns false if {@code goal} has no row that passes the filters. */
+  @SuppressWarnings("ReferenceEquality") // UNFILTERED is a marker.
+  private boolean selectFilteredFeatures(int[] goal, BitSet filtered) {
+    filtered.clear();
     int filterCount = 0;
     for (int feature : goal) {
       Screening screening = getScreening(feature);
+      if (screening == UNFILTERED) {
+        continue;
+      }
       if (screening.conditions() == null) {
-        return null;
+        return false;
       }
       filterCount += screening.filterCount();
       if (!screening.conditions().isEmpty() || !screening.alternatives().isEmpty()) {
-        filtered.add(feature);
+        filtered.set(feature);
       }
     }
-    return filterCount < filters.size() ? null : filtered;
+    return filterCount >= filters.size();
   }
 
   /** Returns null if no record passes the filters of {@code filteredFeatures}. */
-  private @Nullable List<Condition> listConditions(List<Integer> filteredFeatures) {
+  private @Nullable List<Condition> listConditions(int[] filteredFeatures) {
     List<Condition> conditions = new ArrayList<>();
     Map<Long, List<Condition>> conversionsByRow = new HashMap<>(0);
     for (int feature : filteredFeatures) {
@@ -232,6 +250,13 @@ final class FetchPlanner {
   }
 
   private Screening screenFeature(int feature) {
+    boolean isFiltered = false;
+    for (int index = 0; index < filters.size(); index++) {
+      isFiltered |= features.get(feature).findCellIndex(filters.get(index).column()) >= 0;
+    }
+    if (!isFiltered) {
+      return UNFILTERED;
+    }
     int filterCount = 0;
     List<Condition> conditions = new ArrayList<>(0);
     List<Condition> conversions = new ArrayList<>(0);
@@ -254,9 +279,7 @@ final class FetchPlanner {
         }
       }
     }
-    return filterCount == 0
-        ? UNFILTERED
-        : new Screening(filterCount, conditions, conversions, alternatives);
+    return new Screening(filterCount, conditions, conversions, alternatives);
   }
 
   /** Returns false if no value of {@code cell} lies in {@code domain}. */

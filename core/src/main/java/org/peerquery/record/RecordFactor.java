@@ -8,7 +8,6 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
-import org.peerquery.model.Row;
 
 /**
  * A factor over stored rows, compiled to run on one record: it yields the tuples of its slots for
@@ -18,24 +17,28 @@ public final class RecordFactor {
   /** The stored column that a slot copies in each match, and the path to its row. */
   record SlotSource(int atomIndex, JoinPath path, int column) {}
 
-  private final RecordSchema schema;
   private final JoinPath anchor;
   private final BitSet shape;
   private final int variableCount;
+  private final boolean canRemoveRows;
   private final @Nullable SlotSource[] slotSources;
-  private final JoinSteps required;
-  private final List<List<JoinSteps>> groups;
+  private final int slotCount;
+  private final int[] code;
+  private final Object[] operands;
 
-  private RecordFactor(Goal goal, AtomTree tree, JoinSteps required, List<List<JoinSteps>> groups) {
-    schema = tree.getSchema();
+  private RecordFactor(Goal goal, boolean canRemoveRows, AtomTree tree, FactorCode compiled) {
+    this.canRemoveRows = canRemoveRows;
+    code = compiled.finishCode();
+    operands = compiled.listOperands();
     anchor = tree.getAnchorPath();
     shape = tree.getShape();
     variableCount = goal.variableCount();
-    this.required = required;
-    this.groups = groups;
-    slotSources = new SlotSource[goal.columnCount() - 1];
-    for (Output output : listSlotOutputs(goal.required())) {
-      slotSources[output.column() - 1] = tree.findSource(output.getCopiedVariable());
+    slotCount = goal.columnCount() - 1;
+    slotSources = new SlotSource[slotCount];
+    for (Output output : goal.required().outputs()) {
+      if (output.column() > 0) {
+        slotSources[output.column() - 1] = tree.findSource(output.getCopiedVariable());
+      }
     }
   }
 
@@ -44,38 +47,31 @@ public final class RecordFactor {
    *
    * @param goal its column 0 is the variable in the last position of {@code anchor}, which stands
    *     for that row, and the slots follow
+   * @param canRemoveRows false only if each anchor row has a match
    */
-  public static @Nullable RecordFactor compileFactor(Goal goal, Atom anchor, RecordSchema schema) {
+  public static @Nullable RecordFactor compileFactor(
+      Goal goal, Atom anchor, boolean canRemoveRows, RecordSchema schema) {
     AtomTree tree = AtomTree.buildTree(goal.required(), anchor, schema);
     if (tree == null) {
       return null;
     }
-    BitSet bound = new BitSet();
-    JoinSteps required = createSteps(tree.listAtoms(), goal.required(), bound);
-    List<List<JoinSteps>> groups = new ArrayList<>();
+    FactorCode compiled = new FactorCode(goal.required(), tree.listAtoms());
     for (Conjunction[] group : goal.getGroupArrays()) {
-      groups.add(new ArrayList<>());
+      List<List<Atom>> atomLists = new ArrayList<>();
       for (Conjunction alternative : group) {
         List<Atom> atoms = tree.attachAlternative(alternative);
         if (atoms == null) {
           return null;
         }
-        groups.getLast().add(createSteps(atoms, alternative, (BitSet) bound.clone()));
+        atomLists.add(atoms);
       }
+      compiled.addGroup(group, atomLists);
     }
-    return new RecordFactor(goal, tree, required, groups);
+    return new RecordFactor(goal, canRemoveRows, tree, compiled);
   }
 
-  private static JoinSteps createSteps(List<Atom> atoms, Conjunction part, BitSet bound) {
-    return new JoinSteps(atoms, part.constraints(), listSlotOutputs(part), bound);
-  }
-
-  private static List<Output> listSlotOutputs(Conjunction part) {
-    return part.outputs().stream().filter(output -> output.column() > 0).toList();
-  }
-
-  public RecordSchema getSchema() {
-    return schema;
+  public boolean canRemoveRows() {
+    return canRemoveRows;
   }
 
   JoinPath getAnchor() {
@@ -91,52 +87,20 @@ public final class RecordFactor {
     return slotSources[slot];
   }
 
-  /** Returns the slots of each match. A tuple can occur several times. */
-  List<@Nullable Object[]> listTuples(Row anchorRow, RecordSet records, Runnable workListener) {
-    List<@Nullable Object[]> tuples = new ArrayList<>(1);
-    @Nullable Object[] bindings = new Object[variableCount];
-    required.visitMatches(
-        anchorRow,
-        records,
-        bindings,
-        workListener,
-        () -> {
-          @Nullable Object[] slots = new Object[slotSources.length];
-          required.writeSlots(bindings, slots);
-          extendTuple(slots, 0, records, bindings, workListener, tuples);
-          return slots.length > 0;
-        });
-    return tuples;
+  int getSlotCount() {
+    return slotCount;
   }
 
-  private void extendTuple(
-      @Nullable Object[] slots,
-      int groupIndex,
-      RecordSet records,
-      @Nullable Object[] bindings,
-      Runnable workListener,
-      List<@Nullable Object[]> tuples) {
-    if (groupIndex == groups.size()) {
-      tuples.add(slots);
-      return;
-    }
-    int previousCount = tuples.size();
-    for (JoinSteps alternative : groups.get(groupIndex)) {
-      alternative.visitMatches(
-          null,
-          records,
-          bindings,
-          workListener,
-          () -> {
-            workListener.run();
-            @Nullable Object[] extended = slots.clone();
-            alternative.writeSlots(bindings, extended);
-            extendTuple(extended, groupIndex + 1, records, bindings, workListener, tuples);
-            return true;
-          });
-    }
-    if (tuples.size() == previousCount) {
-      extendTuple(slots, groupIndex + 1, records, bindings, workListener, tuples);
-    }
+  int getVariableCount() {
+    return variableCount;
+  }
+
+  /** Returns the instructions of {@link FactorCode}, in an array not to be modified. */
+  int[] getCode() {
+    return code;
+  }
+
+  Object[] getOperands() {
+    return operands;
   }
 }

@@ -1,18 +1,25 @@
 package org.peerquery.record;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Output;
 
 /** A factor, and the result columns that read it. */
 public record RecordFeature(RecordFactor factor, List<Cell> cells) {
-  @Nullable Cell findCell(int column) {
-    for (int index = 0; index < cells.size(); index++) {
-      if (cells.get(index).column() == column) {
-        return cells.get(index);
-      }
+  /** Returns -1 if no cell has {@code column}. */
+  int findCellIndex(int column) {
+    int index = cells.size() - 1;
+    while (index >= 0 && cells.get(index).column() != column) {
+      index--;
     }
-    return null;
+    return index;
+  }
+
+  boolean hasSameColumns(RecordFeature other) {
+    boolean isSame = cells.size() == other.cells.size();
+    for (int index = 0; index < cells.size() && isSame; index++) {
+      isSame = cells.get(index).column() == other.cells.get(index).column();
+    }
+    return isSame;
   }
 
   /**

@@ -1,7 +1,6 @@
 package org.peerquery.record;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.peerquery.logic.Domain;
@@ -20,7 +19,7 @@ public final class RecordFetch {
   private final Locator locator;
   private final BitSet neededShape = new BitSet();
   private final BitSet goalFeatures = new BitSet();
-  private final List<int[]> goals = new ArrayList<>();
+  private final BitSet goalIndexes = new BitSet();
 
   RecordFetch(RecordSchema schema, Locator locator) {
     this.schema = schema;
@@ -28,8 +27,8 @@ public final class RecordFetch {
   }
 
   /** Only {@link FetchPlanner} calls it, before it returns this fetch. */
-  void addGoal(int[] goal, List<RecordFeature> features) {
-    goals.add(goal);
+  void addGoal(int goalIndex, int[] goal, List<RecordFeature> features) {
+    goalIndexes.set(goalIndex);
     for (int feature : goal) {
       if (!goalFeatures.get(feature)) {
         goalFeatures.set(feature);
@@ -47,8 +46,9 @@ public final class RecordFetch {
     return goalFeatures;
   }
 
-  List<int[]> getGoals() {
-    return goals;
+  /** Returns a set not to be modified. */
+  BitSet getGoalIndexes() {
+    return goalIndexes;
   }
 
   public FetchKey createKey(KeyEncoder encoder) {

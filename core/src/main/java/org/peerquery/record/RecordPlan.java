@@ -1,11 +1,15 @@
 package org.peerquery.record;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.Selection;
+import org.peerquery.model.MappingPath;
 import org.peerquery.model.Row;
 
 /**
@@ -23,22 +27,26 @@ public final class RecordPlan {
   private final BitSet strictColumns;
   private final List<RecordFeature> features;
   private final List<int[]> goals;
+  private final IntFunction<MappingPath> paths;
 
   /**
    * @param strictColumns the columns without whose value a goal has no row
    * @param goals each a join of {@code features}, by index, on their anchor
+   * @param paths gives the path of the goal with an index
    */
   public RecordPlan(
       RecordSchema schema,
       int columnCount,
       BitSet strictColumns,
       List<RecordFeature> features,
-      List<int[]> goals) {
+      List<int[]> goals,
+      IntFunction<MappingPath> paths) {
     this.schema = schema;
     this.columnCount = columnCount;
     this.strictColumns = strictColumns;
     this.features = features;
     this.goals = goals;
+    this.paths = paths;
   }
 
   public long getLayoutFingerprint() {
@@ -47,6 +55,14 @@ public final class RecordPlan {
 
   public int getGoalCount() {
     return goals.size();
+  }
+
+  public List<MappingPath> listPaths(BitSet goalIndexes) {
+    List<MappingPath> listed = new ArrayList<>(goalIndexes.cardinality());
+    for (int goal = goalIndexes.nextSetBit(0); goal >= 0; goal = goalIndexes.nextSetBit(goal + 1)) {
+      listed.add(paths.apply(goal));
+    }
+    return listed;
   }
 
   /**
@@ -59,8 +75,8 @@ public final class RecordPlan {
   }
 
   /**
-   * Passes {@code rowConsumer} the rows of the goals of {@code fetch} that pass {@code filters}.
-   * They can repeat, and can subsume each other.
+   * Passes {@code rowConsumer} the rows of the goals of {@code fetch} that pass {@code filters},
+   * each with the index of its goal. They can repeat, and can subsume each other.
    *
    * @param range if not null, only its rows are passed, and other records are hardly evaluated
    * @param workListener runs for about each row that is read or built, and may throw
@@ -71,35 +87,56 @@ public final class RecordPlan {
       List<Selection.Filter> filters,
       @Nullable SortRange range,
       Runnable workListener,
-      Consumer<Row> rowConsumer) {
+      ObjIntConsumer<Row> rowConsumer) {
     List<Row> anchorRows =
         records.getRows(fetch.getLocator().structure().anchor().getAnchorTable());
     if (anchorRows.isEmpty()) {
       return;
     }
-    BitSet sortFeatures = new BitSet();
-    Consumer<Row> consumer = rowConsumer;
-    if (range != null) {
-      int column = range.getKey().column();
-      fetch.getFeatures().stream()
-          .filter(feature -> features.get(feature).findCell(column) != null)
-          .forEach(sortFeatures::set);
-      consumer =
-          row -> {
-            if (range.acceptValue(row.get(column))) {
-              rowConsumer.accept(row);
-            }
-          };
-    }
+    FeatureValues values =
+        new FeatureValues(features, strictColumns, filters, records, workListener);
     RecordTranslator translator =
         new RecordTranslator(
-            features, columnCount, strictColumns, filters, records, workListener, consumer);
+            goals,
+            columnCount,
+            values,
+            workListener,
+            (row, goalIndex) -> {
+              if (range == null || range.acceptValue(row.get(range.getKey().column()))) {
+                rowConsumer.accept(row, goalIndex);
+              }
+            });
+    int[] sortFeatures = listFeatures(fetch, range == null ? -1 : range.getKey().column());
+    int[] filteredFeatures =
+        listFeatures(fetch, filters.isEmpty() ? -1 : filters.getFirst().column());
     for (Row anchorRow : anchorRows) {
-      if (range == null
-          || range.acceptValue(
-              translator.findFirstValue(anchorRow, sortFeatures, range.getKey()))) {
-        translator.translateRecord(anchorRow, fetch.getGoals());
+      values.selectRecord(anchorRow);
+      if ((range == null || range.acceptValue(values.findFirstValue(sortFeatures, range.getKey())))
+          && (filters.isEmpty() || hasAnyMatch(values, filteredFeatures))) {
+        translator.translateRecord(fetch.getGoalIndexes());
       }
     }
+  }
+
+  /** Lists the features of the goals of {@code fetch} that have {@code column}, and none for -1. */
+  private int[] listFeatures(RecordFetch fetch, int column) {
+    BitSet used = fetch.getFeatures();
+    int[] listed = new int[column < 0 ? 0 : used.cardinality()];
+    int count = 0;
+    for (int index = 0, feature = -1; index < listed.length; index++) {
+      feature = used.nextSetBit(feature + 1);
+      listed[count] = feature;
+      count += features.get(feature).findCellIndex(column) < 0 ? 0 : 1;
+    }
+    return Arrays.copyOf(listed, count);
+  }
+
+  private static boolean hasAnyMatch(FeatureValues values, int[] testedFeatures) {
+    for (int feature : testedFeatures) {
+      if (values.hasMatch(feature)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

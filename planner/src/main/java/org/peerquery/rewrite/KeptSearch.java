@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +16,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
+import org.peerquery.record.RecordPlan;
 import org.peerquery.rewrite.factor.CellSource;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.feature.ColumnSelection;
@@ -207,6 +209,29 @@ final class KeptSearch {
     }
     recordGoals(goals.paths().size());
     return goals;
+  }
+
+  /** See {@link RecordPlanner#createPlan}. */
+  @Nullable RecordPlan planRecords(int peerIndex) {
+    SearchContext context = acquireContext();
+    RecordPlanner planner = new RecordPlanner(trace, peerIndex, context);
+    try {
+      RecordPlan plan =
+          context
+              .callMetered(
+                  () ->
+                      Optional.ofNullable(
+                          planner.createPlan(selection, columnCount, strictColumns)))
+              .orElse(null);
+      contextSlot.putContext(context);
+      return plan;
+    } catch (WorkMeter.DeadlineException e) {
+      return null;
+    }
+  }
+
+  int getColumnCount() {
+    return columnCount;
   }
 
   /**

@@ -135,8 +135,7 @@ final class ProjectedPlan {
         long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
       // The core plan's goals take no part, since no answer would report a limit that they meet.
       return fingerprint == search.getTrace().getGraph().getPeer(peerIndex).getLayoutFingerprint()
-          && (coreSearch.excludesFilters(peerIndex, listCoreFilters(filters), test)
-              || getBody().excludesFilters(fingerprint, filters, test));
+          && coreSearch.excludesFilters(peerIndex, listCoreFilters(filters), test);
     }
   }
 }

@@ -8,9 +8,11 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
@@ -18,6 +20,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
 
 /**
@@ -122,6 +125,24 @@ final class ReadLog implements AutoCloseable {
     Map<String, Long> stateIds = new HashMap<>();
     visitReads((_, subquery, result) -> stateIds.put(subquery.peer(), result.stateId()));
     return stateIds;
+  }
+
+  /** Returns for a subquery the paths that derive the rows which the current attempt has read. */
+  Function<PeerSubquery, List<MappingPath>> collectPaths() {
+    IdentityHashMap<PeerSubquery, List<SubqueryResult>> results = new IdentityHashMap<>();
+    visitReads(
+        (_, subquery, result) -> {
+          if (!result.rows().isEmpty()) {
+            results.computeIfAbsent(subquery, _ -> new ArrayList<>(1)).add(result);
+          }
+        });
+    return subquery -> {
+      List<MappingPath> paths = new ArrayList<>();
+      for (SubqueryResult result : results.getOrDefault(subquery, List.of())) {
+        paths.addAll(Objects.requireNonNullElse(result.paths(), subquery.paths()));
+      }
+      return paths;
+    };
   }
 
   /** Keeps the results of this attempt, except that a peer's repeated reads replace its others. */

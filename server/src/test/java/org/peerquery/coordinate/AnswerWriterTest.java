@@ -339,6 +339,7 @@ final class AnswerWriterTest {
           new Answer(
               List.of(ROW),
               List.of(sources),
+              PeerSubquery::paths,
               false,
               Coverage.collectCoverage(plan),
               unreached,

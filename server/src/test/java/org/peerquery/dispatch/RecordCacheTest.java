@@ -143,7 +143,7 @@ class RecordCacheTest {
         List.of(),
         null,
         () -> {},
-        row -> names.add((String) row.get(0)));
+        (row, _) -> names.add((String) row.get(0)));
     return names;
   }
 }

@@ -21,6 +21,7 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.record.RecordBody;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.Planner;
@@ -95,7 +96,7 @@ final class LazySubqueryTest {
   }
 
   @Test
-  void projectedPlanReportsALimitThatItsScreenMeets() {
+  void projectedPlanReportsALimitAndExcludesNoPeerForIt() {
     planner = Planner.createAlwaysSharing();
     int tagCount = 4;
     try (LocalNetwork network = createNetwork()) {
@@ -112,12 +113,16 @@ final class LazySubqueryTest {
           IntStream.range(0, tagCount)
               .mapToObj(column -> new Selection.Filter(column, Domain.ofPoints(List.of("word"))))
               .toList();
-      var _ =
+      boolean isExcluded =
           getArchiveSubquery()
               .excludesFilters(
                   graph.getLayout("archive").computeFingerprint(),
                   filters,
                   (_, column, _) -> column != 1 + WORD_COUNT);
+
+      assertThat(isExcluded).isFalse();
+
+      var _ = RecordBody.findRecordPlan(getArchiveSubquery());
 
       assertThat(lastPlan.lateLimitedPeers()).containsExactly("archive");
     }

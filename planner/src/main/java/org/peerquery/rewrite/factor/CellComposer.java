@@ -2,16 +2,37 @@ package org.peerquery.rewrite.factor;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 
 /** Replaces the slots that a column reads by what an unfolding makes them from. */
 final class CellComposer {
+  /** The deepest nesting of functions, within what peers accept. */
+  private static final int MAX_DEPTH = GoalCodec.MAX_TERM_DEPTH - 1;
+
   private CellComposer() {}
 
   /**
    * Returns the conversion of {@code cell} over the {@link ColumnMap#packCell packed cells} of
-   * {@code unfolding}, which has a column for each slot.
+   * {@code unfolding}, which has a column for each slot. Returns null if it is too large or deep.
    */
-  static Conversion.Application composeCell(ProjectionShape.Cell cell, ColumnMap unfolding) {
+  static Conversion.@Nullable Application composeWithinLimits(
+      ProjectionShape.Cell cell, ColumnMap unfolding) {
+    try {
+      Conversion.Application composed = composeCell(cell, unfolding);
+      Conversion conversion = composed.conversion();
+      return conversion != null && conversion.getDepth() > MAX_DEPTH ? null : composed;
+    } catch (PeerQueryException sizeLimit) {
+      if (sizeLimit.getCode() != ErrorCode.TOO_LARGE) {
+        throw sizeLimit;
+      }
+      return null;
+    }
+  }
+
+  private static Conversion.Application composeCell(
+      ProjectionShape.Cell cell, ColumnMap unfolding) {
     // A slot that awaits its replacement is inverted.
     int[] pending = new int[cell.slots().length];
     for (int index = 0; index < pending.length; index++) {

@@ -50,6 +50,18 @@ public final class ColumnMap {
     return cells[firstCells[column] + argumentIndex];
   }
 
+  /**
+   * Returns this map for the join of the factors, in which factor i starts at {@code
+   * firstSlots[i]}.
+   */
+  ColumnMap joinFactors(int[] firstSlots) {
+    int[] joined = new int[cells.length];
+    Arrays.setAll(
+        joined,
+        index -> packCell(0, firstSlots[getFactorIndex(cells[index])] + getSlot(cells[index])));
+    return new ColumnMap(conversions, firstCells, joined);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ColumnMap map

@@ -4,18 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import org.peerquery.logic.GoalCodec;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.factor.ProjectionShape.Cell;
 import org.peerquery.rewrite.factor.ProjectionShape.Part;
 import org.peerquery.rewrite.factor.ProjectionShape.Split;
 
 /** Composes the cells of a {@link ProjectionShape} with an unfolding, and groups them by factor. */
 final class ShapeSplitter {
-  /** The deepest nesting of functions, within what peers accept. */
-  private static final int MAX_DEPTH = GoalCodec.MAX_TERM_DEPTH - 1;
-
   /** The indexes of some cells, and of the factors that they read. */
   private record Group(BitSet factors, BitSet cells) {}
 
@@ -29,19 +23,11 @@ final class ShapeSplitter {
     boolean isComplete = true;
     for (int cellIndex = 0; cellIndex < cells.size(); cellIndex++) {
       Cell cell = cells.get(cellIndex);
-      Conversion.Application composed;
-      try {
-        composed = CellComposer.composeCell(cell, unfolding.getColumns());
-      } catch (PeerQueryException sizeLimit) {
-        if (sizeLimit.getCode() != ErrorCode.TOO_LARGE) {
-          throw sizeLimit;
-        }
-        composed = Conversion.ALWAYS_NULL;
-        isComplete = false;
-      }
-      Conversion conversion = composed.conversion();
-      if (conversion == null || conversion.getDepth() > MAX_DEPTH) {
-        isComplete &= conversion == null;
+      Conversion.Application composed =
+          CellComposer.composeWithinLimits(cell, unfolding.getColumns());
+      Conversion conversion = composed == null ? null : composed.conversion();
+      isComplete &= composed != null;
+      if (composed == null || conversion == null) {
         if (cell.isStrict()) {
           return new Split(new Part[0], isComplete);
         }

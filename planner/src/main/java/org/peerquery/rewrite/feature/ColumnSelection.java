@@ -15,10 +15,9 @@ public final class ColumnSelection {
   /**
    * What remains of a projection of the wide goal.
    *
-   * @param readSlots a bit for each slot that {@code projection} reads, modulo 64
    * @param strictSlots the slots of its strict columns
    */
-  record Remainder(Projection projection, long readSlots, BitSet strictSlots) {}
+  record Remainder(Projection projection, BitSet strictSlots) {}
 
   private final List<Integer> wideColumns;
   private final BitSet strictColumns;
@@ -65,20 +64,17 @@ public final class ColumnSelection {
 
   private synchronized Remainder addRemainder(Projection wide, FactorTable factors) {
     List<Projection.Cell> cells = new ArrayList<>();
-    long readSlots = 0;
     BitSet strictSlots = new BitSet(0);
     for (Projection.Cell cell : wide.getCells()) {
       int column = wideColumns.indexOf(cell.column());
       if (column >= 0) {
         cells.add(new Projection.Cell(column, cell.conversion(), cell.slots()));
         for (int slot : cell.slots()) {
-          readSlots |= 1L << slot;
           strictSlots.set(slot, strictSlots.get(slot) || strictColumns.get(column));
         }
       }
     }
-    Remainder remainder =
-        new Remainder(projections.internCells(cells, factors), readSlots, strictSlots);
+    Remainder remainder = new Remainder(projections.internCells(cells, factors), strictSlots);
     remainders.put(wide, remainder);
     return remainder;
   }

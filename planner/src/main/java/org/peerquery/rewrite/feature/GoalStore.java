@@ -3,6 +3,7 @@ package org.peerquery.rewrite.feature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.factor.FactoredGoal;
@@ -106,6 +107,16 @@ public final class GoalStore {
     int[] block = blocks[(int) (position >> Integer.SIZE)];
     int wordCount = countGoalWords(block);
     return listBits(block, findGoal(block, (int) position), wordCount);
+  }
+
+  /** Returns whether the id of each factor of a goal passes {@code test}. */
+  public boolean testFactors(int nodeIndex, int goalIndex, IntPredicate test) {
+    for (int feature : listFeatures(getPosition(nodeIndex, goalIndex))) {
+      if (!test.test(getFactorId(blocks[nodeIndex], feature))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int[] listBits(int[] words, int start, int wordCount) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
@@ -18,11 +19,16 @@ import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.factor.ConversionTable;
+import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactorTable;
+import org.peerquery.rewrite.factor.PlainFactor;
+import org.peerquery.rewrite.factor.RecordFactors;
+import org.peerquery.rewrite.factor.Transfer;
 import org.peerquery.rewrite.unfold.CodeTable;
 import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.RuleCompiler;
 import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * A peer with one layout, and the factors over it. Graph versions share the instance until the
@@ -41,6 +47,7 @@ public final class CompiledPeer {
   private final Map<Integer, CompiledRule[]> identityRules = new ConcurrentHashMap<>(4);
   private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
   private final Transition storedTransition;
+  private final RecordFactors recordFactors;
 
   CompiledPeer(String name, Layout publishedLayout, ConversionTable conversions) {
     this.name = name;
@@ -63,6 +70,7 @@ public final class CompiledPeer {
     storedTransition =
         new Transition(
             factors, storedRules, getCodeRules(Set.of()), storedFactors, null, null, () -> null);
+    recordFactors = new RecordFactors(publishedLayout, layoutFingerprint, storedFactors);
   }
 
   public String getName() {
@@ -129,6 +137,40 @@ public final class CompiledPeer {
   /** Returns the step from the rows of any path to the stored rows, without hidden columns. */
   public Transition getStoredTransition() {
     return storedTransition;
+  }
+
+  public RecordFactors getRecordFactors() {
+    return recordFactors;
+  }
+
+  /** Returns null unless the factor of {@link #getFactors} is plain. */
+  public @Nullable PlainFactor findPlainFactor(int factorId, Workspace workspace) {
+    if (!recordFactors.hasUnfolding(factorId)) {
+      Factor factor = factors.getPackedFactors().getFactor(factorId);
+      recordFactors.addUnfolding(factor, findStoredTransfer(factor, workspace));
+    }
+    return recordFactors.findPlainFactor(factorId);
+  }
+
+  /** Returns true only if the factor of {@link #getFactors} unfolds to the stored rows. */
+  public boolean isMatchable(int factorId, Workspace workspace) {
+    if (!recordFactors.isKnownMatchable(factorId)) {
+      Transfer transfer =
+          findStoredTransfer(factors.getPackedFactors().getFactor(factorId), workspace);
+      if (transfer == null || !transfer.isComplete() || transfer.isEmpty()) {
+        return false;
+      }
+      recordFactors.addMatchableFactor(factorId);
+    }
+    return true;
+  }
+
+  /** Returns null if {@code factor} unfolds only together with the rest of its goal. */
+  private @Nullable Transfer findStoredTransfer(Factor factor, Workspace workspace) {
+    AnchorRule[] rules = storedTransition.getAnchorRules(factor.getAnchorTable());
+    return rules.length == 1 && rules[0].getTransfer(factor).getBranches() == 0
+        ? rules[0].transferFactor(factor, workspace)
+        : null;
   }
 
   /** Returns the estimated heap use of the memos. */

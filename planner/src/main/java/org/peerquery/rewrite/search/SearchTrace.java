@@ -183,6 +183,30 @@ public final class SearchTrace {
     return listEntries(node, ALL_FLAGS);
   }
 
+  /** Lists the indexes of {@link #listEntries} in the node's block, the shortest paths first. */
+  public int[] listGoalIndexes(CompiledGraph.Node node) {
+    int[] listed = listEntries(node);
+    long[] keys = new long[listed.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = (long) getDepth(listed[index]) << Integer.SIZE | listed[index];
+    }
+    Arrays.sort(keys);
+    for (int index = 0; index < keys.length; index++) {
+      listed[index] = getGoalIndex(node, (int) keys[index]);
+    }
+    return listed;
+  }
+
+  /** Returns the index of an entry at {@code node} in the node's block. */
+  public int getGoalIndex(CompiledGraph.Node node, int entry) {
+    return entry - firstEntries[node.getIndex()];
+  }
+
+  /** The inverse of {@link #getGoalIndex}. */
+  public int getEntry(CompiledGraph.Node node, int goalIndex) {
+    return firstEntries[node.getIndex()] + goalIndex;
+  }
+
   private int[] listEntries(CompiledGraph.Node node, int flags) {
     int end = firstEntries[node.getIndex() + 1];
     int[] listed = new int[end - firstEntries[node.getIndex()]];

@@ -5,18 +5,17 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.peerquery.execute.Answer;
 import org.peerquery.execute.Coverage;
 import org.peerquery.execute.RootUse;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
-import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto;
 
 /**
  * Merges the paths of a plan into the tree that {@link PathTree} decodes. An instance holds one
- * path of each peer, which depends only on the plan. Each answer adds all paths of its sources to a
+ * path of each peer, which depends only on the plan. Each answer adds the paths of its rows to a
  * copy. Immutable once built, and refers to no plan.
  */
 public final class CoverageEncoder {
@@ -62,11 +61,7 @@ public final class CoverageEncoder {
 
   /** {@code names} and {@code uses} must be those that this was built from. */
   public ServiceProto.Coverage encodeCoverage(
-      NameIndex names,
-      List<RootUse> uses,
-      String asker,
-      Set<String> sources,
-      Map<String, UnreachedReason> unreached) {
+      NameIndex names, List<RootUse> uses, String asker, Set<String> sources, Answer answer) {
     CoverageEncoder tree = new CoverageEncoder(this);
     for (RootUse use : uses) {
       UsePaths paths = tree.new UsePaths(names, use, 8 * sources.size());
@@ -74,17 +69,19 @@ public final class CoverageEncoder {
       for (String source : sources) {
         int index = Collections.binarySearch(peers, source);
         if (index >= 0) {
-          use.plan().subqueries().get(index).paths().forEach(paths::addPath);
+          answer.paths().apply(use.plan().subqueries().get(index)).forEach(paths::addPath);
         }
       }
     }
     var coverage = names.createCoverage().setAsker(names.getPeerIndex(asker));
     tree.writeNodes(coverage);
-    unreached.forEach(
-        (peer, reason) ->
-            coverage
-                .addUnreachedPeers(names.getPeerIndex(peer))
-                .addUnreachedReasons(reason.getWireName()));
+    answer
+        .unreached()
+        .forEach(
+            (peer, reason) ->
+                coverage
+                    .addUnreachedPeers(names.getPeerIndex(peer))
+                    .addUnreachedReasons(reason.getWireName()));
     return coverage.build();
   }
 

@@ -1,5 +1,6 @@
 package org.peerquery.storage.operator;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class RecordEvaluation {
     WorkBudget budget = new WorkBudget(deadline, WORK_NANOS, WorkBudget.UNLIMITED, null);
     ResultCollector collector =
         new ResultCollector(selection, plan.getGoalCount(), MAX_RESULT_BYTES, budget);
+    BitSet usedGoals = new BitSet();
     try {
       return budget
           .getMeter()
@@ -54,15 +56,24 @@ public final class RecordEvaluation {
                       selection.filters(),
                       range,
                       () -> budget.chargeRows(1),
-                      collector::addRow);
+                      (row, goalIndex) -> {
+                        usedGoals.set(goalIndex);
+                        collector.addRow(row);
+                      });
                 }
                 SubqueryResult result = collector.buildResult();
                 if (bound != null) {
                   bound.addRows(result.rows());
                 }
-                return range == null || range.findCutoff() == null || result.hasMore()
-                    ? result
-                    : new SubqueryResult(result.rows(), true, null, 0, range.findCutoff());
+                SubqueryResult.Cutoff cutoff =
+                    range == null || result.hasMore() ? null : range.findCutoff();
+                return new SubqueryResult(
+                    result.rows(),
+                    result.hasMore() || cutoff != null,
+                    null,
+                    0,
+                    cutoff,
+                    plan.listPaths(usedGoals));
               });
     } catch (WorkBudget.StoppedException stopped) {
       // A larger request follows a probe that overflows.

@@ -30,6 +30,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingPath;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.record.RecordFactor;
 import org.peerquery.record.RecordFeature;
@@ -189,11 +190,17 @@ class SemiJoinFiltersTest {
             List.of(new Term.Variable(ROW), new Term.Variable(0)));
     RecordFeature feature =
         new RecordFeature(
-            RecordFactor.compileFactor(goal, atoms.getFirst(), schema),
+            RecordFactor.compileFactor(goal, atoms.getFirst(), /* canRemoveRows= */ true, schema),
             List.of(
                 new RecordFeature.Cell(
                     0, new Output(0, new Term.Variable(0), List.of()), new int[] {0})));
-    return new RecordPlan(schema, 1, new BitSet(), List.of(feature), List.of(new int[] {0}))
+    return new RecordPlan(
+            schema,
+            1,
+            new BitSet(),
+            List.of(feature),
+            List.of(new int[] {0}),
+            _ -> MappingPath.Empty.INSTANCE)
         .listFetches(List.of(new Selection.Filter(0, domain)), (_, _, _) -> false)
         .getFirst();
   }
