@@ -75,13 +75,18 @@ function timePsql(...queries) {
   ].reduce((sum, match) => sum + Number(match[1]), 0);
 }
 
+/** @param {string[]} commandArguments */
+function timeLauncher(...commandArguments) {
+  const launcher = process.env.LAUNCHER ?? `${import.meta.dirname}/../bin/peerquery`;
+  return timeCall(() =>
+    execFileSync(launcher, commandArguments, { stdio: ["ignore", "ignore", "pipe"] }),
+  );
+}
+
 /** @param {"query" | "export"} command @param {Query} query */
 function timeCommand(command, { sql, params }) {
-  const launcher = process.env.LAUNCHER ?? `${import.meta.dirname}/../bin/peerquery`;
   const options = [`--timeout-ms=${TIMEOUT_MILLIS}`, `--params=${JSON.stringify(params)}`];
-  return timeCall(() =>
-    execFileSync(launcher, [command, ...options, sql], { stdio: ["ignore", "ignore", "pipe"] }),
-  );
+  return timeLauncher(command, ...options, sql);
 }
 
 /** @param {Query} query */
@@ -208,6 +213,31 @@ async function printPublicSearchRow() {
   });
 }
 
+/** @param {"reach" | "losses"} report @param {string} viewName */
+function printReportRow(report, viewName) {
+  return printRow(`network ${report}`, {
+    http: () => sendRequest(`/v1/network/${report}`),
+    command: () => timeLauncher("network", report),
+    page: async () => {
+      await page.goto(String(url));
+      return timeCall(async () => {
+        await openView(page, viewName);
+        await page.locator(".card:visible").getByText("As of").waitFor();
+      });
+    },
+  });
+}
+
+/** The titles are those that `time-features trees` writes. */
+async function printHierarchyRows() {
+  const sql = "SELECT u.title, u.year FROM unit u, unit f WHERE WITHIN(u, f) AND ";
+  await printQueryRow("WITHIN one fonds", { sql: `${sql}f.title = ?`, params: ["Unit 1.1"] });
+  await printQueryRow("WITHIN, a name in all fonds", {
+    sql: `${sql}f.title LIKE '%.1' AND MATCH(u.creator, ?)`,
+    params: [name],
+  });
+}
+
 try {
   await signIn(page, url, token);
   await page.getByLabel("Saved search").waitFor();
@@ -276,6 +306,15 @@ try {
     psql: () => timeCall(() => usePersonalToken((personal) => runPsql(["SELECT 1"], personal))),
   });
   await printPublicSearchRow();
+  if (search.title === "Units by creator") await printHierarchyRows();
+  await printReportRow("reach", "Reach");
+  await printReportRow("losses", "Losses");
+  if (process.env.EXPORT_ALL) {
+    const sql = `SELECT RECORD_ID(${counts.table}) FROM ${table}`;
+    await printRow("Export of all records", {
+      command: () => timeCommand("export", { sql, params: [] }),
+    });
+  }
   const recordCount = await runQuery(fullCount).then(
     (total) => total.rows[0][0],
     () => "unknown",

@@ -22,7 +22,7 @@ Inferring the closure from a mapping that copies `parent_id` was rejected: a fil
 ## Tests
 
 The case `within_hierarchies` passes three trees with equal keys around a cycle. `ServerHierarchyTest` compares the closure of random parents, with gaps and cycles, on each engine.
-`RandomNetworkTest` draws no `WITHIN`; the parser turns it into joins of the kind that it does draw.
+`RandomNetworkTest` compares five forms of `WITHIN` with the reference evaluator on random trees, under mappings that filter rows or omit the hierarchy.
 
 ## Times
 

@@ -302,6 +302,26 @@ paths:
           description: The findings, ordered by mapping.
           content: {application/json: {schema: {$ref: "#/components/schemas/NetworkReport"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/network/reach:
+    get:
+      summary: Returns where each stored column of one member can arrive, and the nearest mappings that lose it.
+      x-access: query
+      parameters:
+        - {name: peer, in: query, description: The member whose columns to follow. The default is this peer., schema: {type: string}}
+      responses:
+        "200":
+          description: The columns that hold values, in the order of the layout.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ColumnReach"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/network/losses:
+    get:
+      summary: Ranks the mappings by the arrivals that their repair would add. An arrival is one member's stored column that reaches one other member.
+      x-access: query
+      responses:
+        "200":
+          description: The ranking.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LossRanking"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: Returns this peer's own view of itself and of the registry.
@@ -866,6 +886,49 @@ components:
               mapping: {type: string, description: Empty for `not_checked`}
               suspects: {type: array, items: {type: string}, description: 'The mappings that together cause it, the most suspect first'}
               message: {type: string}
+    ColumnReach:
+      type: object
+      required: [version, peer, member_count, columns]
+      properties:
+        version: {type: integer}
+        peer: {type: string}
+        member_count: {type: integer, description: The other members}
+        columns:
+          type: array
+          items:
+            type: object
+            required: [table, column, reached, lost_at]
+            properties:
+              table: {type: string}
+              column: {type: string}
+              reached: {type: object, additionalProperties: {type: array, items: {type: string}}, description: 'By member, each `table.column` in which the values can arrive'}
+              lost_at:
+                type: array
+                description: At most eight mappings from a peer with the values to one without, the nearest first
+                items: {type: object, required: [mapping, target, detail], properties: {mapping: {type: string}, target: {type: string}, detail: {type: string}}}
+    LossRanking:
+      type: object
+      required: [version, member_count, column_count, arrival_count, repairable_count, mappings]
+      properties:
+        version: {type: integer}
+        member_count: {type: integer}
+        column_count: {type: integer, description: The stored columns of all members that hold values}
+        arrival_count: {type: integer}
+        repairable_count: {type: integer, description: The mappings with a gain}
+        mappings:
+          type: array
+          description: At most 20, the largest gain first
+          items:
+            type: object
+            required: [mapping, source, target, gain, source_count, asker_count, repairs]
+            properties:
+              mapping: {type: string}
+              source: {type: string}
+              target: {type: string}
+              gain: {type: integer, description: The arrivals that all its repairs add together}
+              source_count: {type: integer, description: The members whose columns would arrive}
+              asker_count: {type: integer, description: The members at which they would arrive}
+              repairs: {type: array, items: {type: string}}
     History:
       type: object
       required: [revisions]

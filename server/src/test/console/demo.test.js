@@ -324,6 +324,33 @@ test("an administrator suspends a mapping on a row's path, and its owner sees th
   await waitForText(await openBonn(context, GOETHE_SEARCH), /Complete answer.*8 rows/);
 });
 
+test("the pages of reach and losses name the mapping that loses a column", async (context) => {
+  const page = await openBonn(context, { view: "reach" }, "admin_token");
+  await page
+    .getByRole("row", { name: /^document\.title/ })
+    .locator("summary")
+    .press("Enter");
+  await waitForText(page, "weimar: letter.subject");
+  await saveScreenshot(page, "reach");
+
+  await page.getByRole("link", { name: "Losses" }).press("Enter");
+  await waitForText(page, "No repair of a mapping was found");
+  const sql = await readFile("examples/demo/mappings/weimar_to_bonn.sql", "utf8");
+  context.after(() => demo.changeMapping("weimar_to_bonn", sql));
+  await demo.changeMapping("weimar_to_bonn", sql.replace("l.year", "NULL"));
+  await findButton(page, "Refresh").press("Enter");
+  await waitForText(page, "copy weimar.letter.year to bonn.document.year");
+  assert.match(
+    await page.getByRole("row", { name: /^weimar_to_bonn/ }).innerText(),
+    /^weimar_to_bonn\s+\d+ arrivals\s+\d+ archives/,
+  );
+  await saveScreenshot(page, "losses");
+
+  const { url, admin_token } = demo.getPeer("weimar");
+  const weimar = await openConsole(context, browser, `${url}/#view=reach`, admin_token);
+  await waitForText(weimar, "weimar_to_bonn: no rule copies weimar.letter.year");
+});
+
 test("a partial answer says so in the page, the picture and the downloads", async (context) => {
   demo.killPeer("vienna");
   const page = await openBonn(context, GOETHE_SEARCH);
@@ -345,7 +372,7 @@ test("a partial answer says so in the page, the picture and the downloads", asyn
   const emptyCsv = (await downloadFile(emptyPage, "CSV")).text.slice(1);
   assert.match(
     emptyCsv,
-    /\n,"","","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]","bonn","20.*Z","bonn, .*, weimar","","[0-9a-f]{64}"\r\n$/,
+    /\n,"","","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]","bonn","20.*Z","bonn, .*, weimar","","[0-9a-f]{64}",\r\n$/,
   );
   assert.equal(removeTime(emptyCsv), removeTime(await downloadByCommand("csv", sql, param)));
   for (const json of [

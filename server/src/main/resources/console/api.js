@@ -31,6 +31,10 @@ import { formatExactJson, parseExactJson } from "./cells.js";
  * @typedef {{version: number, author: string, saved_at: string, sql: string | null,
  *   suspension_reason: string | null}} Revision
  * @typedef {{version: number, warnings: string[]}} Change
+ * @typedef {{member_count: number, columns: {table: string, column: string,
+ *   reached: Record<string, string[]>, lost_at: {mapping: string, detail: string}[]}[]}} ColumnReach
+ * @typedef {{arrival_count: number, mappings: {mapping: string, gain: number, source_count: number,
+ *   asker_count: number, repairs: string[]}[]}} LossRanking
  * @typedef {{name: string, null_count: number, invalid_count: number | null, lost_count: number,
  *   lost_example: string | null}} ColumnReport
  * @typedef {{line: number, table: string, row_count: number, truncated: boolean,
@@ -169,6 +173,16 @@ export class ApiClient extends EventTarget {
     return parseExactJson(
       await this.#requestText("v1/trace", { method: "POST", body, timeoutMillis }),
     );
+  }
+
+  /** @returns {Promise<ColumnReach>} */
+  getColumnReach() {
+    return this.#requestJson("v1/network/reach", { timeoutMillis: CHECK_TIMEOUT_MILLIS });
+  }
+
+  /** @returns {Promise<LossRanking>} */
+  rankLosses() {
+    return this.#requestJson("v1/network/losses", { timeoutMillis: CHECK_TIMEOUT_MILLIS });
   }
 
   /** @returns {Promise<Snapshot[]>} */

@@ -26,6 +26,7 @@ const PROVENANCE_COLUMNS = [
   "(covered)",
   "(excluded)",
   "(sha256)",
+  "(confirmed at)",
 ];
 
 /** @typedef {{query: Query, asking_peer: string, retrieved_at: string}} Citation */
@@ -82,6 +83,7 @@ export async function downloadCsv(citation, answer, rowOrder) {
       answer,
       rowOrder.map((index) => answer.rows[index]),
     ),
+    answer.confirmed_at ?? null,
   ];
   const emptyCells = longCells.map(() => null);
   const records = [

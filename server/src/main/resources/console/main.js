@@ -3,6 +3,7 @@ import { createButton, createElement, createErrorBox } from "./dom.js";
 import { createHealthView } from "./health-view.js";
 import { createLayoutView } from "./layout-view.js";
 import { formatLink, readCurrentLink } from "./links.js";
+import { createLossView, createReachView } from "./loss-views.js";
 import { createMappingView } from "./mapping-view.js";
 import { createSearchView } from "./search-view.js";
 import { signIn, signOut } from "./sign-in.js";
@@ -22,6 +23,8 @@ const tabs = [
   ...(session.access === "admin"
     ? [
         createTab("mappings", "Mappings", createMappingView(session)),
+        createTab("reach", "Reach", createReachView(session)),
+        createTab("losses", "Losses", createLossView(session)),
         createTab("health", "Health", createHealthView(session)),
       ]
     : []),

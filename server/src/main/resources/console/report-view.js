@@ -8,6 +8,7 @@ export function createReportView(loadReport) {
   let lastRequestId = 0;
   async function openLink() {
     const requestId = ++lastRequestId;
+    timeNote.textContent = "Loading…";
     const content = await loadReport().catch((error) => [createErrorBox(error)]);
     if (requestId !== lastRequestId) return;
     timeNote.textContent = `As of ${new Date().toLocaleString()}`;

@@ -73,6 +73,17 @@ class RoleOutageTest {
                 SQL);
         assertThat(result.out() + result.err()).contains(answer.path("confirmed_at").asText());
       }
+      assertThat(
+              CommandResult.runCommand(
+                      "query",
+                      "--url=" + asker.url(),
+                      "--token=" + asker.queryToken(),
+                      "--max-staleness-ms=600000",
+                      "--format=csv",
+                      "--provenance",
+                      SQL)
+                  .out())
+          .contains("\"(confirmed at)\"\r\n", answer.path("confirmed_at") + "\r\n");
       assertThatThrownBy(() -> runQuery(cluster, 1)).hasMessageContaining("voter");
     }
   }

@@ -107,7 +107,25 @@ class MappingToolsTest {
       assertThat(
               runAtPeer(bonn, "query", "--coverage", "SELECT title FROM letter WHERE id = 1").out())
           .contains("excluded: 2", "excluded: weimar", "the local column letter.id");
+      assertThat(runAtPeer(bonn, "network", "reach", "--peer", "weimar").out())
+          .contains("person.name: 1 of 2 members\n  arrives at: bonn (letter.sender)\n");
+      assertThat(runAtPeer(bonn, "network", "reach", "--peer", "nobody").err())
+          .contains("'nobody'");
+      Files.writeString(file, MAPPING.replace("l.title", "NULL"));
+      runAtPeer(bonn, "mapping", "put", file);
+      assertThat(runAtPeer(cluster.getPeer("weimar"), "network", "reach").out())
+          .contains("  lost at weimar_to_bonn: no rule copies weimar.letter.title\n");
+      assertThat(runAtPeer(bonn, "network", "losses").out())
+          .startsWith(
+              "weimar_to_bonn: gain 1, from 1 to 1 members\n"
+                  + "  copy weimar.letter.title to bonn.letter.title");
       OpenApiChecker api = new OpenApiChecker(cluster.getClient("bonn"));
+      api.checkCall("GET", "/v1/network/losses", "", "", 200);
+      new OpenApiChecker(cluster.getClient("weimar"))
+          .checkCall("GET", "/v1/network/reach", "", "", 200);
+      Files.writeString(file, MAPPING);
+      runAtPeer(bonn, "mapping", "put", file);
+      assertThat(runAtPeer(bonn, "network", "losses").out()).contains("mappings with a gain: 0");
       api.checkCall("POST", "/v1/explain", "", "{\"sql\": \"SELECT * FROM letter\"}", 200);
       api.checkCall("GET", "/v1/network/check", "", "", 200);
       api.checkCall("POST", "/v1/mappings/{name}/check", "weimar_to_bonn", MAPPING, 200);

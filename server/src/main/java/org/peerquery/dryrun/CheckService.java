@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.PinnedDispatcher;
+import org.peerquery.lint.ColumnReach;
 import org.peerquery.lint.Finding;
+import org.peerquery.lint.LossRanker;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Connectivity;
@@ -40,19 +43,23 @@ import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 
 /**
- * Runs {@code mapping check} and {@code network check}. They need the compiled graph, so a peer
- * hands them to a coordinator if one is up, and never loads the graph into a small heap for them.
- * Thread-safe; no method blocks.
+ * Runs {@code mapping check} and {@code network check}, {@code reach} and {@code losses}. They need
+ * the compiled graph, so a peer hands them to a coordinator if one is up, and never loads the graph
+ * into a small heap for them. Thread-safe; no method blocks.
  */
 public final class CheckService {
   public static final int MAX_ROW_LIMIT = 50_000;
 
   private static final int MAX_CONCURRENT_TASKS = 4;
   private static final int MAX_CUT_NAME_COUNT = 32;
+  private static final int FLOW_RELEASE_NUMBER = 1;
   private static final MessageType CHECK_MAPPING = new MessageType(56, "check_mapping", true);
   private static final MessageType CHECK_NETWORK = new MessageType(57, "check_network", true);
   private static final MessageType COUNT_INVALID_VALUES =
       new MessageType(58, "count_invalid_values", true);
+
+  private static final MessageType FOLLOW_COLUMNS = new MessageType(55, "follow_columns", true);
+  private static final MessageType RANK_LOSSES = new MessageType(59, "rank_losses", true);
 
   record NetworkReport(
       long version,
@@ -76,6 +83,11 @@ public final class CheckService {
   private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_TASKS);
 
   private final Semaphore countPermits = new Semaphore(MAX_CONCURRENT_TASKS);
+
+  /** A ranking takes a core for seconds, so one runs at a time, and its report is reused. */
+  private final ReentrantLock rankingLock = new ReentrantLock();
+
+  private LossRanker.@Nullable Report latestRanking;
 
   private CheckService(
       Transport transport,
@@ -110,6 +122,12 @@ public final class CheckService {
     transport.registerRequestHandler(
         COUNT_INVALID_VALUES,
         request -> startTask(service.countPermits, () -> service.handleCount(request)));
+    transport.registerRequestHandler(
+        FOLLOW_COLUMNS,
+        request -> startTask(service.checkPermits, () -> service.handleColumnReach(request)));
+    transport.registerRequestHandler(
+        RANK_LOSSES,
+        request -> startTask(service.checkPermits, () -> service.handleRanking(request)));
     return service;
   }
 
@@ -127,11 +145,29 @@ public final class CheckService {
 
   /** Returns the findings of the current version, and the reach of {@code peer}, in JSON. */
   public CompletableFuture<byte[]> checkNetwork(@Nullable String peer, Deadline deadline) {
-    var request =
-        ServiceProto.CheckNetworkRequest.newBuilder()
-            .setPeer(peer == null ? transport.getLocalName() : peer)
-            .build();
-    return transport.sendRequest(chooseChecker(), CHECK_NETWORK, request.toByteArray(), deadline);
+    return transport.sendRequest(chooseChecker(), CHECK_NETWORK, encodePeer(peer), deadline);
+  }
+
+  /** Returns a {@link ColumnReach.Report} in JSON. */
+  public CompletableFuture<byte[]> followColumns(@Nullable String peer, Deadline deadline) {
+    return transport.sendRequest(
+        chooseCurrentChecker(), FOLLOW_COLUMNS, encodePeer(peer), deadline);
+  }
+
+  /** Returns a {@link LossRanker.Report} in JSON. */
+  public CompletableFuture<byte[]> rankLosses(Deadline deadline) {
+    return transport.sendRequest(chooseCurrentChecker(), RANK_LOSSES, new byte[0], deadline);
+  }
+
+  private byte[] encodePeer(@Nullable String peer) {
+    return ServiceProto.CheckNetworkRequest.newBuilder()
+        .setPeer(peer == null ? transport.getLocalName() : peer)
+        .build()
+        .toByteArray();
+  }
+
+  private static String decodePeer(Message request) {
+    return parseMessage(ServiceProto.CheckNetworkRequest.parser(), request.payload()).getPeer();
   }
 
   public RowSource getRows() {
@@ -147,6 +183,17 @@ public final class CheckService {
     return coordinators.isEmpty() || coordinators.contains(self)
         ? self
         : coordinators.get(Math.floorMod(self.hashCode(), coordinators.size()));
+  }
+
+  /** A coordinator of an earlier release does not know the request. */
+  private String chooseCurrentChecker() {
+    String checker = chooseChecker();
+    return addressBook.listMembers().stream()
+            .anyMatch(
+                member ->
+                    member.name().equals(checker) && member.releaseNumber() >= FLOW_RELEASE_NUMBER)
+        ? checker
+        : transport.getLocalName();
   }
 
   /** Checks are rare, so each gets a thread, and an idle peer has none. */
@@ -181,8 +228,7 @@ public final class CheckService {
   }
 
   private byte[] handleNetworkCheck(Message request) {
-    String peer =
-        parseMessage(ServiceProto.CheckNetworkRequest.parser(), request.payload()).getPeer();
+    String peer = decodePeer(request);
     MappingGraph linkedGraph = graphs.getCurrentGraph(request.deadline()).join();
     List<TableReach> tables = TableReach.planTables(linkedGraph, peer, request.deadline());
     MappingGraph graph = linkedGraph.removeRetainedLinks();
@@ -199,6 +245,24 @@ public final class CheckService {
             peer,
             tables,
             listCriticalPeers(graph)));
+  }
+
+  private byte[] handleColumnReach(Message request) {
+    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    return encodeJson(ColumnReach.describeMember(graph.removeRetainedLinks(), decodePeer(request)));
+  }
+
+  private byte[] handleRanking(Message request) {
+    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    rankingLock.lock();
+    try {
+      if (latestRanking == null || latestRanking.version() < graph.version()) {
+        latestRanking = LossRanker.rankMappings(graph.removeRetainedLinks(), request.deadline());
+      }
+      return encodeJson(latestRanking);
+    } finally {
+      rankingLock.unlock();
+    }
   }
 
   private static List<CriticalPeer> listCriticalPeers(MappingGraph graph) {

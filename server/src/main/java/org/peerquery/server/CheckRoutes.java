@@ -59,6 +59,23 @@ final class CheckRoutes {
                 .checkNetwork(
                     call.getQueryParameter("peer"), call.createDeadline(CHECK_TIMEOUT_MILLIS))
                 .thenApply(CheckRoutes::createJsonResponse));
+    routes.addRoute(
+        "GET",
+        "/v1/network/reach",
+        Access.QUERY,
+        call ->
+            checks
+                .followColumns(
+                    call.getQueryParameter("peer"), call.createDeadline(CHECK_TIMEOUT_MILLIS))
+                .thenApply(CheckRoutes::createJsonResponse));
+    routes.addRoute(
+        "GET",
+        "/v1/network/losses",
+        Access.QUERY,
+        call ->
+            checks
+                .rankLosses(call.createDeadline(CHECK_TIMEOUT_MILLIS))
+                .thenApply(CheckRoutes::createJsonResponse));
   }
 
   static ApiResponse draftMapping(

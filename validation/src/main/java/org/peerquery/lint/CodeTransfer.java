@@ -74,6 +74,16 @@ final class CodeTransfer {
     return testedCodes;
   }
 
+  /** Equal lists accept the same rows. */
+  List<?> getFilters() {
+    return filters;
+  }
+
+  /** Returns the only code that the rule accepts, for each column that has one. */
+  Map<Integer, Object> getRequiredCodes() {
+    return requiredCodes;
+  }
+
   /**
    * Returns the codes of the row that the rule writes, or null if it rejects a source row with
    * {@code codes}.

@@ -65,6 +65,10 @@ final class ColumnMeanings {
     this.samples = samples;
   }
 
+  static ColumnMeanings createWithoutSamples() {
+    return new ColumnMeanings(Map.of());
+  }
+
   /** Reads the first rows of the widest tables. A table whose rows do not arrive has no sample. */
   static ColumnMeanings readSamples(RowSource rows, String peer, Layout layout) {
     RowSource.Reader reader =

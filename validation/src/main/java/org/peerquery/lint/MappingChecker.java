@@ -235,6 +235,9 @@ public final class MappingChecker {
         caused.removeAll(RuleChecks.checkPassThrough(reader, graph, others));
       }
       findings.addAll(caused);
+      if (caused.stream().allMatch(finding -> finding.kind() == Finding.Kind.STAMPED_LITERAL)) {
+        findings.addAll(DroppedRowsCheck.findDroppedRows(mapping, reader, graph));
+      }
     }
     return findings;
   }

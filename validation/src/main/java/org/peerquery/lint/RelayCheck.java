@@ -6,14 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
-import org.peerquery.model.Condition;
-import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
-import org.peerquery.model.Expression.ColumnRef;
-import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
@@ -95,40 +90,16 @@ final class RelayCheck {
         return table.name();
       }
     }
-    return findMissingColumn(new Condition.And(Selects.listRequiredConjuncts(select)), select);
+    return RuleInputs.listClauses(Selects.listRequiredConjuncts(select), select, layout).stream()
+        .filter(clause -> clause.stream().noneMatch(this::isKnown))
+        .map(clause -> clause.getFirst().column())
+        .map(id -> layout.tables().get(id.tableIndex()).name() + "." + layout.getColumn(id).name())
+        .findFirst()
+        .orElse(null);
   }
 
-  private @Nullable String findMissingColumn(Condition condition, Select select) {
-    if (condition instanceof Condition.Not not) {
-      return not.operand() instanceof Condition.And || not.operand() instanceof Condition.Or
-          ? null
-          : findMissingColumn(not.operand(), select);
-    }
-    if (condition instanceof Condition.And(List<Condition> operands)) {
-      return streamMissingColumns(operands, select).findFirst().orElse(null);
-    }
-    if (condition instanceof Condition.Or(List<Condition> operands)) {
-      List<String> missing = streamMissingColumns(operands, select).toList();
-      return missing.isEmpty() || missing.size() < operands.size() ? null : missing.getFirst();
-    }
-    List<Expression> operands = Conditions.listOperands(condition);
-    boolean seesDefault =
-        !(condition instanceof Condition.Equal || condition instanceof Condition.NotNull)
-            && operands.getFirst() instanceof ColumnRef;
-    for (ColumnRef column : Expressions.listColumns(operands)) {
-      int tableIndex = select.from().get(column.fromIndex()).tableIndex();
-      ColumnId id = new ColumnId(tableIndex, column.columnIndex());
-      if (!filledColumns.contains(id)
-          && !layout.tables().get(tableIndex).isCodeTable()
-          && !(seesDefault && defaultedColumns.contains(id))) {
-        return Selects.formatColumn(select, layout, column);
-      }
-    }
-    return null;
-  }
-
-  private Stream<String> streamMissingColumns(List<Condition> conditions, Select select) {
-    return conditions.stream()
-        .flatMap(condition -> Stream.ofNullable(findMissingColumn(condition, select)));
+  private boolean isKnown(RuleInputs.Input input) {
+    return filledColumns.contains(input.column())
+        || (input.seesDefault() && defaultedColumns.contains(input.column()));
   }
 }

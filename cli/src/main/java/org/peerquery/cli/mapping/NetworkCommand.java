@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "network",
     description = "Checks the members and the whole mapping graph.",
-    subcommands = {NetworkStatusCommand.class, NetworkCheckCommand.class})
+    subcommands = {
+      NetworkStatusCommand.class,
+      NetworkCheckCommand.class,
+      NetworkReachCommand.class,
+      NetworkLossesCommand.class
+    })
 public final class NetworkCommand {}

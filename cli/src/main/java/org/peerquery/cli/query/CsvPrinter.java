@@ -57,7 +57,8 @@ final class CsvPrinter {
           "(retrieved at)",
           "(covered)",
           "(excluded)",
-          "(sha256)");
+          "(sha256)",
+          "(confirmed at)");
 
   private final MessageDigest digest;
   private final CsvWriter writer;
@@ -145,7 +146,7 @@ final class CsvPrinter {
                 .valueStream()
                 .flatMap(group -> AnswerPrinter.listTexts(group.path("peers")).stream())
                 .collect(Collectors.joining(", ")));
-        row.add(citation.sha256());
+        row.add(citation.sha256()).add(answer.get("confirmed_at"));
       }
       while (row.size() < answer.path("columns").size()) {
         row.addNull();

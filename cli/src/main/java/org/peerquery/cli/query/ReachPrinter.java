@@ -43,7 +43,10 @@ public final class ReachPrinter {
   }
 
   private void printGroup(String label, JsonNode peers, PrintWriter out) {
-    List<String> names = AnswerPrinter.listTexts(peers);
+    printGroup(label, AnswerPrinter.listTexts(peers), out);
+  }
+
+  public void printGroup(String label, List<String> names, PrintWriter out) {
     int shownCount = showsAllPeers ? names.size() : Math.min(names.size(), MAX_SHOWN_PEER_COUNT);
     out.println(
         TextTable.escapeControls(

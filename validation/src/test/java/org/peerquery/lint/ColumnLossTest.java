@@ -1,0 +1,137 @@
+package org.peerquery.lint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.lint.LossRanker.MappingLoss;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Deadline;
+
+class ColumnLossTest {
+  private static final String COPY_LETTERS =
+      "INSERT INTO %s.letter (id, %s) SELECT MAKE_KEY('l', l.id), %2$s FROM %s.letter l";
+
+  private final TestGraph graph =
+      new TestGraph().addPeers("a b c d", "letter: id, title, sender, kind");
+
+  private static String formatCopy(String source, String target, String columns) {
+    return COPY_LETTERS.formatted(target, columns, source);
+  }
+
+  private ColumnReach.Entry followColumn(String peer, String column) {
+    return ColumnReach.describeMember(graph.getGraph(), peer).columns().stream()
+        .filter(entry -> entry.column().equals(column))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private LossRanker.Report rankMappings() {
+    return LossRanker.rankMappings(graph.getGraph(), Deadline.afterMillis(600_000));
+  }
+
+  @Test
+  void namesTheMappingThatLosesAColumnOrItsRows() {
+    graph.loadMapping(formatCopy("a", "b", "title, sender"));
+    graph.loadMapping(formatCopy("b", "c", "title"));
+    graph.loadMapping(formatCopy("b", "d", "title, sender") + " WHERE l.kind = 'letter'");
+    assertThat(followColumn("a", "sender").reached())
+        .isEqualTo(Map.of("b", List.of("letter.sender")));
+    assertThat(followColumn("a", "sender").lostAt())
+        .containsExactly(
+            new ColumnReach.Loss("b_to_c", "c", "no rule copies b.letter.sender"),
+            new ColumnReach.Loss(
+                "b_to_d", "d", "the rule on line 1 needs a value in b.letter.kind"));
+    assertThat(followColumn("a", "kind").reached()).isEmpty();
+    assertThat(followColumn("b", "sender").reached()).containsOnlyKeys("d");
+    graph.setDefault("b", new ColumnId(0, 3), "letter");
+    assertThat(followColumn("a", "sender").reached()).containsOnlyKeys("b", "d");
+    assertThatThrownBy(() -> followColumn("nobody", "title")).hasMessageContaining("'nobody'");
+  }
+
+  @Test
+  void keepsTheAttributesOfAnAttributeValueTableApart() {
+    graph.addPeers("b", "field: id, attribute, content");
+    graph.loadMapping(
+        """
+        INSERT INTO b.field (attribute, content) SELECT 'title', title FROM a.letter;
+        INSERT INTO b.field (attribute, content) SELECT 'sender', sender FROM a.letter""");
+    graph.loadMapping(
+        "INSERT INTO c.letter (title) SELECT content FROM b.field WHERE attribute = 'title'");
+    assertThat(followColumn("a", "title").reached()).containsEntry("c", List.of("letter.title"));
+    assertThat(followColumn("a", "sender").reached()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void warnsIfTheNextMappingDropsAllRowsOfThisOne() {
+    graph.loadMapping(formatCopy("d", "b", "title, kind"));
+    graph.loadMapping(formatCopy("b", "c", "title") + " WHERE l.kind = 'letter'");
+    assertThat(graph.saveMapping(formatCopy("a", "b", "title")))
+        .singleElement()
+        .asString()
+        .contains("mapping 'a_to_b'", "reach c.letter", "'b_to_c'", "a value in b.letter.kind");
+    String withKind = "INSERT INTO b.letter (title, kind) SELECT title, '%s' FROM a.letter";
+    assertThat(graph.saveMapping(withKind.formatted("photograph")))
+        .singleElement()
+        .asString()
+        .contains("filters out the codes in b.letter");
+    assertThat(graph.saveMapping(withKind.formatted("letter"))).isEmpty();
+    assertThat(graph.saveMapping("-- accept: blocked_relay\n" + formatCopy("a", "b", "title")))
+        .isEmpty();
+  }
+
+  @Test
+  void eachKindOfRepairAddsTheStatedGain() {
+    String columns = "title, sender";
+    graph.addPeers("e f", "letter: id, title, sender").addPeers("a d", "letter: id, title, sender");
+    graph.loadMapping(formatCopy("a", "b", columns));
+    graph.loadMapping(formatCopy("b", "c", columns) + " WHERE l.kind <> 'private'");
+    graph.loadMapping(formatCopy("c", "d", "title"));
+    graph.loadMapping(formatCopy("d", "c", columns));
+    graph.loadMapping(formatCopy("d", "e", columns).replace("FROM", "FROM ONLY"));
+    graph.loadMapping(formatCopy("e", "f", columns));
+    Map<String, String> repairs =
+        Map.of(
+            "b_to_c", formatCopy("b", "c", columns + ", kind"),
+            "c_to_d", formatCopy("c", "d", columns),
+            "d_to_e", formatCopy("d", "e", columns));
+    assertThat(rankMappings().mappings().stream().flatMap(loss -> loss.repairs().stream()))
+        .containsExactly(
+            "pass on the rows that are dropped because the rule on line 1 needs a value in b.letter.kind",
+            "copy b.letter.kind to c.letter.kind (a guess from their names)",
+            "add a copy of the rule on line 1 without ONLY",
+            "copy c.letter.sender to d.letter.sender (mapping 'd_to_c' pairs them)");
+    for (int round = 0; round < repairs.size(); round++) {
+      LossRanker.Report before = rankMappings();
+      MappingLoss best = before.mappings().getFirst();
+      graph.loadMapping(repairs.getOrDefault(best.mapping(), ""));
+      assertThat(rankMappings().arrivalCount()).isEqualTo(before.arrivalCount() + best.gain());
+    }
+    assertThat(rankMappings().mappings()).isEmpty();
+  }
+
+  @Test
+  void countsExactlyBeyondOneGroupOfMembersAndOneLaneOfColumns() {
+    int memberCount = 70;
+    String columns =
+        IntStream.range(0, 40).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+    IntStream.range(0, memberCount)
+        .forEach(index -> graph.addPeers("p" + index, "letter: id, " + columns));
+    for (int index = 1; index < memberCount; index++) {
+      String copied = index == 30 ? columns.replace(", c39", "") : columns;
+      graph.loadMapping(formatCopy("p" + (index - 1), "p" + index, copied));
+    }
+    LossRanker.Report report = rankMappings();
+    assertThat(report.arrivalCount()).isEqualTo(40 * memberCount * (memberCount - 1) / 2 - 30 * 40);
+    assertThat(report.mappings())
+        .extracting(
+            loss -> List.of(loss.mapping(), loss.gain(), loss.sourceCount(), loss.askerCount()))
+        .containsExactly(List.of("p29_to_p30", 30L * 40, 30, 40));
+    assertThatThrownBy(() -> LossRanker.rankMappings(graph.getGraph(), Deadline.afterMillis(0)))
+        .hasMessageContaining("deadline");
+  }
+}
