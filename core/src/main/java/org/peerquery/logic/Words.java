@@ -34,6 +34,18 @@ public final class Words {
   private static final @Nullable CodePointSpelling[] CACHE =
       new CodePointSpelling[CACHE_SLOT_COUNT];
 
+  /** For each character of Latin-1, the one character that is both its spellings, or 0. */
+  private static final char[] LATIN_SPELLINGS = new char[256];
+
+  static {
+    for (int codePoint = 0; codePoint < LATIN_SPELLINGS.length; codePoint++) {
+      CodePointSpelling spelling = spellCodePoint(codePoint);
+      if (spelling.first.length() == 1 && spelling.first.equals(spelling.second)) {
+        LATIN_SPELLINGS[codePoint] = spelling.first.charAt(0);
+      }
+    }
+  }
+
   private record CodePointSpelling(int codePoint, String first, String second) {}
 
   private Words() {}
@@ -44,6 +56,10 @@ public final class Words {
    * {@code oe} and {@code ue}.
    */
   public static List<String> spellText(String text) {
+    String simple = text.length() <= CHARGE_INTERVAL ? spellLatinText(text) : null;
+    if (simple != null) {
+      return List.of(simple);
+    }
     StringBuilder first = new StringBuilder(text.length());
     StringBuilder second = null;
     int chargedIndex = 0;
@@ -67,6 +83,19 @@ public final class Words {
     return second == null
         ? List.of(first.toString())
         : List.of(first.toString(), second.toString());
+  }
+
+  /** Returns null unless {@link #LATIN_SPELLINGS} has each character of {@code text}. */
+  private static @Nullable String spellLatinText(String text) {
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      char character = characters[index];
+      characters[index] = character < LATIN_SPELLINGS.length ? LATIN_SPELLINGS[character] : 0;
+      if (characters[index] == 0) {
+        return null;
+      }
+    }
+    return new String(characters);
   }
 
   /** Splits a result of {@link #spellText}. */

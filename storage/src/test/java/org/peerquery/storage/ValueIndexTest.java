@@ -134,13 +134,7 @@ class ValueIndexTest {
             List.of(new Filter(0, createOverlap("1720/1780"))),
             new Selection.Page(List.of(new SortKey(0, true)), null),
             5);
-    try (Worker worker =
-        new Worker(
-            catalog,
-            new EvaluatorCounters(),
-            64 << 20,
-            CountingSession.wrapSession(
-                Catalog.createSession(catalog.getConfig()), readRowCount))) {
+    try (Worker worker = createWorker()) {
       for (Goal goal : List.of(GOALS.get(0), GOALS.get(2), GOALS.get(3), GOALS.get(4))) {
         // A file has no stable state until its last change is some time ago.
         waitUntil(
@@ -153,6 +147,35 @@ class ValueIndexTest {
       assertThat(runTask(worker, GOALS.getFirst(), selection).getFirst().get(0))
           .isEqualTo("1780-12-31");
     }
+  }
+
+  @Test
+  void pageStopsASampleThatMeetsNoRowOfItsFilter() throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        """
+        WITH RECURSIVE n (i) AS (VALUES (1001) UNION ALL SELECT i + 1 FROM n WHERE i < 21000)
+        INSERT INTO item (num, start) SELECT i, 'z' || i FROM n
+        """);
+    Goal goal = Subqueries.createGoal(List.of(createAtom(0, 0, UNUSED, UNUSED, 1)), 0, 1);
+    Domain late = Domain.ofIntervals(List.of(new Interval("z20000", true, "z21000", true)));
+    Selection selection =
+        new Selection(
+            List.of(new Filter(1, late)),
+            new Selection.Page(List.of(new SortKey(0, false)), new Row(new Object[] {3000L, ""})),
+            1);
+    try (Worker worker = createWorker()) {
+      assertThat(runTask(worker, goal, selection)).hasToString("[[20000, z20000]]");
+    }
+    assertThat(readRowCount.get()).isLessThan(5000);
+  }
+
+  private Worker createWorker() {
+    return new Worker(
+        catalog,
+        new EvaluatorCounters(),
+        64 << 20,
+        CountingSession.wrapSession(Catalog.createSession(catalog.getConfig()), readRowCount));
   }
 
   private List<Row> runTask(Worker worker, Goal goal, Selection selection) {

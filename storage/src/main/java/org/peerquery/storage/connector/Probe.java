@@ -127,11 +127,16 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     if (kind == Kind.ROW_POSITIONS) {
       return " NOT INDEXED ORDER BY _rowid_ LIMIT ? OFFSET ?";
     }
-    if (kind == Kind.ROW_IDS) {
-      return ", (SELECT value AS peerquery_id FROM json_each(?)) WHERE %s._rowid_ = peerquery_id"
-          .formatted(table.fromSql());
+    if (kind == Kind.ROW_IDS || kind == Kind.WORDS) {
+      // Unlike IN, a join needs no temporary table, and returns the first row at once.
+      return ", (%s) WHERE %s._rowid_ = peerquery_id"
+          .formatted(
+              kind == Kind.ROW_IDS
+                  ? "SELECT value AS peerquery_id FROM json_each(?)"
+                  : WordProbes.formatRowIdQuery(table.index()),
+              table.fromSql());
     }
-    if (kind == Kind.WORDS || kind == Kind.WORD_PART || kind == Kind.NEAR_WORD) {
+    if (kind == Kind.WORD_PART || kind == Kind.NEAR_WORD) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);
     }
     StoredColumn stored = table.columns().get(column).stored();

@@ -39,6 +39,9 @@ final class GoalExecution {
   /** About the rows of {@link #SELECTIVE_READ_AHEAD_BYTES}. */
   private static final int SELECTIVE_ROW_COUNT = 2048;
 
+  /** A sample may read this part of the rows of the best filter. */
+  private static final int SAMPLE_DIVISOR = 8;
+
   private record SearchResult(ValueSearch search, RowIdProbes probes, long rowCount) {}
 
   /** Continues from the candidate rows of the required atom at {@code atomIndex}. */
@@ -97,7 +100,7 @@ final class GoalExecution {
     if (!isSelective && !disjunctions.isEmpty() && joinWordPaths(best)) {
       return;
     }
-    if (!isSelective && joinSearchedRows(paths, Long.MAX_VALUE)) {
+    if (!isSelective && joinSearchedRows(paths)) {
       return;
     }
     // The task's other goals would repeat a scan whose rows are not all buffered.
@@ -105,7 +108,7 @@ final class GoalExecution {
     try (RowStream rows = openRows(best, isScan ? computeScanBytes() : getReadAheadBytes(best))) {
       if (rows.isFullyBuffered()
           || best == null
-          || !((isSelective && joinSearchedRows(paths, SELECTIVE_ROW_COUNT))
+          || !((isSelective && joinSearchedRows(paths))
               || joinOtherPath(best, paths.subList(1, paths.size())))) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
       }
@@ -113,24 +116,41 @@ final class GoalExecution {
   }
 
   /**
-   * Starts from a {@link ValueSearch} with at most {@code maxRowCount} rows, or from another filter
-   * with few. Returns whether it did.
+   * Starts from a {@link ValueSearch}, or from a filter with fewer rows. Returns whether it did.
    */
-  private boolean joinSearchedRows(List<AccessPath> paths, long maxRowCount) throws SQLException {
+  private boolean joinSearchedRows(List<AccessPath> paths) throws SQLException {
     List<ValueSearch> searches = new ValueSearchPlanner(request, constraints).planSearches(paths);
-    if (searches.isEmpty()) {
+    if (searches.isEmpty() || !request.task().fetcher().isEmbedded()) {
       return false;
     }
-    if (joinSmallPath(
-        listOtherPaths(paths, searches), Integer.MAX_VALUE, RowStream.READ_AHEAD_BYTES)) {
-      return true;
+    List<AccessPath> others = listOtherPaths(paths, searches);
+    try (PathCounter counter = openCounter(others)) {
+      AccessPath smallest = counter.findSmallestPath(FEW_ROW_COUNT);
+      SearchResult found = smallest == null ? runSearches(searches) : null;
+      if (found != null && found.rowCount > FEW_ROW_COUNT) {
+        smallest = counter.findSmallestPath(found.rowCount);
+      }
+      if (smallest != null) {
+        joinAllPaths(List.of(smallest));
+      } else if (found != null) {
+        try (RowStream rows = openRows(found)) {
+          rows.readAhead(RowStream.READ_AHEAD_BYTES);
+          joinRows(found.search.atomIndex(), rows, false);
+        }
+      }
+      return smallest != null || found != null;
     }
-    SearchResult found = runSearches(searches);
-    if (found == null || found.rowCount > maxRowCount) {
-      return false;
+  }
+
+  /** Counts those of {@code paths} that have an index, unless each count would be a round trip. */
+  private PathCounter openCounter(List<AccessPath> paths) throws SQLException {
+    PathCounter counter = request.task().fetcher().createCounter();
+    for (AccessPath path : paths) {
+      if (path.usesIndex() && request.task().fetcher().isEmbedded()) {
+        counter.addPath(getTableIndex(path.atomIndex()), path);
+      }
     }
-    joinSearchResult(found, false);
-    return true;
+    return counter;
   }
 
   private static List<AccessPath> listOtherPaths(
@@ -157,15 +177,8 @@ final class GoalExecution {
     return best;
   }
 
-  private void joinSearchResult(SearchResult found, boolean stopsAtFullPage) throws SQLException {
-    int atomIndex = found.search.atomIndex();
-    try (RowStream rows =
-        request.task().fetcher().openRows(getTableIndex(atomIndex), found.probes)) {
-      if (!stopsAtFullPage) {
-        rows.readAhead(RowStream.READ_AHEAD_BYTES);
-      }
-      joinRows(atomIndex, rows, stopsAtFullPage);
-    }
+  private RowStream openRows(SearchResult found) {
+    return request.task().fetcher().openRows(getTableIndex(found.search.atomIndex()), found.probes);
   }
 
   /** A task that can end after its first rows buffers fewer. */
@@ -245,10 +258,19 @@ final class GoalExecution {
    */
   private boolean joinOtherPath(AccessPath best, List<AccessPath> others) throws SQLException {
     List<AccessPath> constants = others.stream().filter(path -> !path.isFromRequest()).toList();
-    if (joinSmallPath(
-        others.stream().filter(AccessPath::isFromRequest).toList(),
-        Integer.MAX_VALUE,
-        RowStream.READ_AHEAD_BYTES)) {
+    List<AccessPath> filters =
+        new ArrayList<>(others.stream().filter(AccessPath::isFromRequest).toList());
+    filters.removeIf(path -> !path.usesIndex());
+    if (!filters.isEmpty() && request.task().fetcher().isEmbedded()) {
+      filters.addFirst(best);
+      try (PathCounter counter = openCounter(filters)) {
+        AccessPath smallest = Objects.requireNonNull(counter.findSmallestPath(Long.MAX_VALUE));
+        if (!smallest.equals(best)) {
+          joinAllPaths(List.of(smallest));
+          return true;
+        }
+      }
+    } else if (joinSmallPath(filters, Integer.MAX_VALUE, RowStream.READ_AHEAD_BYTES)) {
       return true;
     }
     for (AccessPath constant : constants) {
@@ -306,7 +328,15 @@ final class GoalExecution {
     int sortVariable = output.term() instanceof Term.Variable variable ? variable.index() : -1;
     ValueSearchPlanner planner = new ValueSearchPlanner(request, constraints);
     List<ValueSearch> searches = planner.planSearches(paths);
-    if (hasSelectivePath(listOtherPaths(paths, searches), sortVariable)) {
+    List<AccessPath> others = listOtherPaths(paths, searches);
+    // A sample skips to the range of its own column, but not to a pattern's matches.
+    others.removeIf(
+        path ->
+            goal.required().getAtomArray()[path.atomIndex()].getVariable(path.column())
+                    == sortVariable
+                && path.cost() >= AccessPath.RANGE_COST
+                && path.domain().patterns().isEmpty());
+    if (hasSelectivePath(others)) {
       return;
     }
     SearchResult filtered = runSearches(searches);
@@ -325,14 +355,27 @@ final class GoalExecution {
       return;
     }
     SearchResult sorted = ordered == null ? null : runSearches(List.of(ordered));
-    if (sorted != null) {
-      joinSearchResult(sorted, true);
-    } else if (sortVariable >= 0) {
-      sampleStoredIndex(sortVariable, remaining, key.descending());
+    long maxRowCount = filtered == null || usesFilter ? Long.MAX_VALUE : filtered.rowCount;
+    try (PathCounter counter = openCounter(others)) {
+      // The sort column can correlate with a filter, whose rows then all come late.
+      RowStream.RowLimit limit =
+          rowCount ->
+              rowCount <= FEW_ROW_COUNT
+                  || (SAMPLE_DIVISOR * rowCount <= maxRowCount
+                      && counter.findSmallestPath(SAMPLE_DIVISOR * rowCount) == null);
+      if (sorted != null) {
+        try (RowStream rows = openRows(sorted)) {
+          rows.limitRows(limit);
+          joinRows(sorted.search.atomIndex(), rows, true);
+        }
+      } else if (sortVariable >= 0) {
+        sampleStoredIndex(sortVariable, remaining, key.descending(), limit);
+      }
     }
   }
 
-  private void sampleStoredIndex(int variable, Interval remaining, boolean isDescending)
+  private void sampleStoredIndex(
+      int variable, Interval remaining, boolean isDescending, RowStream.RowLimit limit)
       throws SQLException {
     Domain domain =
         Objects.requireNonNullElse(variableDomains[variable], Domain.VALUES)
@@ -357,6 +400,7 @@ final class GoalExecution {
                   .task()
                   .fetcher()
                   .openOrderedRows(atom.getTableIndex(), path, hull, isDescending)) {
+            rows.limitRows(limit);
             joinRows(atomIndex, rows, true);
           }
           return;
@@ -372,16 +416,10 @@ final class GoalExecution {
   }
 
   /** A sample would read most of the sort column's index to find the few rows on such a path. */
-  private boolean hasSelectivePath(List<AccessPath> paths, int sortVariable) throws SQLException {
+  private boolean hasSelectivePath(List<AccessPath> paths) throws SQLException {
     for (AccessPath path : paths) {
-      Atom atom = goal.required().getAtomArray()[path.atomIndex()];
       if (path.cost() < AccessPath.RANGE_COST
-          || (path.usesIndex()
-              && path.isFromRequest()
-              // A sample skips to the range of its own column, but not to a pattern's matches.
-              && (atom.getVariable(path.column()) != sortVariable
-                  || !path.domain().patterns().isEmpty())
-              && readFewRows(path, getReadAheadBytes(path)) != null)) {
+          || (path.usesIndex() && readFewRows(path, getReadAheadBytes(path)) != null)) {
         return true;
       }
     }

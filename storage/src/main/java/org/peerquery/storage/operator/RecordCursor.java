@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Records;
 import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -24,7 +25,7 @@ import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
 
-/** Reads all columns of a table, and computes its {@link Records record column} from them. */
+/** Selects all columns of a table, and computes its {@link Records record column} from them. */
 final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Records.RowNumbering {
   /** No engine can test it, so it is never probed. */
   static final PublishedColumn RECORD_COLUMN =
@@ -39,11 +40,12 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
   private final Schema schema;
   private final PublishedTable table;
   private final WorkBudget budget;
-  private final BitSet allColumns;
   private final Cursor cursor;
   private final ProbeRowNumbering numbering;
   private final Probe probe;
-  private @Nullable Object[] cells = new Object[0];
+
+  /** The stored cell in the column of {@code probe}, if the current row has no key. */
+  private @Nullable Object probedCell;
 
   /** The current row's record cell, once it was read. A row must be numbered only once. */
   private @Nullable String recordCell;
@@ -63,8 +65,9 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
     this.numbering = numbering;
     this.probe = probe;
     numbering.beginProbe();
-    allColumns = TableScan.selectAllColumns(table);
-    cursor = session.openCursor(table, table.addMonitorColumns(allColumns), probe);
+    cursor =
+        session.openCursor(
+            table, table.addMonitorColumns(TableScan.selectAllColumns(table)), probe);
   }
 
   /** Returns {@code table}, and the tables from which its rows can take their records. */
@@ -80,27 +83,23 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
 
   @Override
   public boolean advanceRow() throws SQLException {
-    if (!cursor.advanceRow()) {
-      return false;
-    }
-    cells = TableScan.readCells(cursor, table, allColumns);
     recordCell = null;
-    return true;
+    return cursor.advanceRow();
   }
 
   @Override
   public @Nullable Object readValue(int column) throws SQLException {
-    if (column < cells.length) {
-      return cells[column];
-    }
-    if (column > cells.length) {
+    if (column != table.columns().size()) {
       return cursor.readValue(column);
     }
     if (recordCell == null) {
+      Row owner = readOwner(cursor, table);
+      probedCell =
+          Records.lacksKey(schema.layout().tables().get(table.index()), owner)
+              ? cursor.readValue(probe.column())
+              : null;
       try {
-        recordCell =
-            Records.formatRecord(
-                schema.layout(), table.index(), table.convertRow(cells.clone()), this, this);
+        recordCell = Records.formatRecord(schema.layout(), table.index(), owner, this, this);
       } catch (UncheckedIOException e) {
         throw new SQLException(
             "cannot write a temporary file in java.io.tmpdir: " + e.getMessage(), e);
@@ -117,7 +116,7 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
   /** An ordered probe can repeat a row, and may omit rows. So it gives only the first record. */
   @Override
   public int assignOrdinal(byte[] digest) {
-    return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, cells[probe.column()]);
+    return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, probedCell);
   }
 
   @Override
@@ -130,13 +129,37 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
       try (Cursor candidates = session.openCursor(parent, columns, probe)) {
         while (candidates.advanceRow()) {
           budget.chargeRows(1);
-          Row row = parent.convertRow(TableScan.readCells(candidates, parent, columns));
-          if (value.equals(row.get(key.columnIndex()))) {
-            return row;
+          if (value.equals(readCell(candidates, parent, key.columnIndex()))) {
+            return readOwner(candidates, parent);
           }
         }
       }
     }
     return null;
+  }
+
+  /** Returns the cells that name the row's record: all if it lacks a key. The others are NULL. */
+  private Row readOwner(Cursor source, PublishedTable owner) throws SQLException {
+    Table layout = schema.layout().tables().get(owner.index());
+    @Nullable Object[] cells = new Object[owner.columns().size()];
+    List<Integer> key = layout.getRecordKey();
+    boolean lacksKey = key.isEmpty();
+    for (int index = 0; index < key.size(); index++) {
+      int column = key.get(index);
+      cells[column] = readCell(source, owner, column);
+      lacksKey |= cells[column] == null;
+    }
+    String link = layout.linkTemplate();
+    for (int column = 0; (lacksKey || link != null) && column < cells.length; column++) {
+      if (lacksKey || (link != null && link.contains(layout.columns().get(column).name()))) {
+        cells[column] = readCell(source, owner, column);
+      }
+    }
+    return new Row(cells);
+  }
+
+  private static @Nullable Object readCell(Cursor source, PublishedTable owner, int column)
+      throws SQLException {
+    return owner.columns().get(column).convertValue(source.readValue(column));
   }
 }

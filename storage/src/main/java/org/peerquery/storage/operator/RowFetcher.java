@@ -66,6 +66,10 @@ final class RowFetcher {
     return reader.searchValues(tableIndex, search);
   }
 
+  PathCounter createCounter() {
+    return new PathCounter(reader);
+  }
+
   RowStream openRows(int tableIndex, RowIdProbes probes) {
     return RowStream.ofRowIds(reader, tableIndex, probes);
   }

@@ -17,6 +17,10 @@ import org.peerquery.storage.connector.Probe;
 final class RowStream implements AutoCloseable {
   static final int READ_AHEAD_BYTES = 64 << 10;
 
+  interface RowLimit {
+    boolean allowsRowCount(long rowCount) throws SQLException;
+  }
+
   /** Null if there is no probe. */
   private final @Nullable TableReader reader;
 
@@ -27,6 +31,8 @@ final class RowStream implements AutoCloseable {
   private List<Row> bufferedRows;
   private int bufferIndex;
   private @Nullable Cursor cursor;
+  private @Nullable RowLimit rowLimit;
+  private long fetchedCount;
 
   private RowStream(
       @Nullable TableReader reader,
@@ -85,6 +91,11 @@ final class RowStream implements AutoCloseable {
     }
   }
 
+  /** Ends the stream early, once {@code limit} rejects the number of rows that SQL has returned. */
+  void limitRows(RowLimit limit) {
+    rowLimit = limit;
+  }
+
   boolean isFullyBuffered() {
     return cursor == null && !probes.hasNext();
   }
@@ -120,6 +131,9 @@ final class RowStream implements AutoCloseable {
       }
       Cursor current = cursor;
       while (current.advanceRow()) {
+        if (rowLimit != null && !rowLimit.allowsRowCount(++fetchedCount)) {
+          return null;
+        }
         Row row = database.readRow(current, tableIndex, path);
         if (row != null) {
           return row;

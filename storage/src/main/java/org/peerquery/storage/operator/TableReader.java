@@ -109,6 +109,13 @@ public final class TableReader {
     return valueIndexes.findRows(session, schema.tables().get(tableIndex), search, budget);
   }
 
+  /** Opens a cursor without columns, which SQLite serves from the index alone. */
+  Cursor openIndexCursor(int tableIndex, Probe probe) throws SQLException {
+    budget.chargeRows(4 + probe.parameters().size());
+    executionCount++;
+    return session.openCursor(schema.tables().get(tableIndex), new BitSet(), probe);
+  }
+
   Cursor openCursor(int tableIndex, Probe probe, ProbeRowNumbering numbering) throws SQLException {
     budget.chargeRows(4 + probe.parameters().size());
     executionCount++;

@@ -28,10 +28,6 @@ final class TreeJoin {
 
   private static final int INITIAL_VISIT_COUNT = 512;
 
-  /** For a few goals and many rows, the batched probes of block joins are faster. */
-  private static final int MIN_STREAMING_GOAL_COUNT = 4;
-
-  private static final int MAX_STREAMED_VISIT_COUNT = 4096;
   private static final int MAX_PENDING_ROW_COUNT = 32;
 
   private final TaskState task;
@@ -60,14 +56,10 @@ final class TreeJoin {
   /** Starts from the candidate rows of the first step. Returns the goals that it has aborted. */
   long joinStartRows(RowStream rows, boolean stopsAtFullPage) throws SQLException {
     long allGoals = -1L >>> (Long.SIZE - goals.length);
-    boolean prefersBlocks = goals.length < MIN_STREAMING_GOAL_COUNT && !rows.isFullyBuffered();
     for (Row row = rows.readRow(); row != null; row = rows.readRow()) {
       startRowCount++;
       task.budget().chargeRows(1);
       joinSteps(1, testRow(0, row, allGoals & ~abortedGoals), 1);
-      if (prefersBlocks && visitCount > MAX_STREAMED_VISIT_COUNT) {
-        abortedGoals = allGoals;
-      }
       if (abortedGoals == allGoals
           || (stopsAtFullPage
               && startRowCount > task.collector().getRowLimit()

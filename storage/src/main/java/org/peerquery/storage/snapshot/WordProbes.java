@@ -56,13 +56,17 @@ public final class WordProbes {
     return planner.createProbe(column);
   }
 
+  /** Returns the query for the {@code peerquery_id} of each row of a {@link Probe.Kind#WORDS}. */
+  public static String formatRowIdQuery(int tableIndex) {
+    return "SELECT rowid AS peerquery_id FROM %1$s WHERE %1$s MATCH ?"
+        .formatted(WordIndex.formatPostingsName(tableIndex));
+  }
+
   /** Returns the condition of a probe of the word index. */
   public static String formatCondition(int tableIndex, Probe.Kind kind) {
-    return (kind == Probe.Kind.WORDS
-            ? "rowid IN (SELECT rowid FROM %1$s WHERE %1$s MATCH ?)"
-            : """
+    return """
             rowid IN (SELECT %1$s.rowid FROM %2$s CROSS JOIN %1$s WHERE word >= ?1 AND word < ?2
-            AND (%3$s OR word = ?1) AND %1$s MATCH '"' || word || '"')""")
+            AND (%3$s OR word = ?1) AND %1$s MATCH '"' || word || '"')"""
         .formatted(
             WordIndex.formatPostingsName(tableIndex),
             WordIndex.formatVocabularyName(tableIndex),

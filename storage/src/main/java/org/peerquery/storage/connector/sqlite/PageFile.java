@@ -29,8 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class PageFile implements PageSource {
   static final long OVERLAY_MARKER = 0x4f7665726c617931L;
   private static final int OVERLAY_FOOTER_BYTES = 3 * Long.BYTES;
-  private static final int CHECKSUMS_PER_READ = 64;
+  private static final int CHECKSUMS_PER_READ = 1024;
+
+  /** Holds all checksums of 4 GB. */
+  private static final int CHECKSUM_BLOCK_COUNT = 1024;
+
   private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
+
+  private record ChecksumBlock(int firstPageIndex, ByteBuffer checksums) {}
 
   /** By real path, the number of open instances. */
   private static final Map<Path, Integer> OPEN_COUNTS = new ConcurrentHashMap<>();
@@ -41,8 +47,7 @@ public final class PageFile implements PageSource {
   private final RandomAccessFile file;
   private @Nullable RandomAccessFile base;
 
-  private final ByteBuffer checksums = ByteBuffer.allocate(CHECKSUMS_PER_READ * Integer.BYTES);
-  private int firstChecksumIndex = -1;
+  private final @Nullable ChecksumBlock[] checksumBlocks = new ChecksumBlock[CHECKSUM_BLOCK_COUNT];
   private BitSet overlayPages = new BitSet(0);
   private int pageCount;
   private long contentId;
@@ -204,16 +209,15 @@ public final class PageFile implements PageSource {
 
   int readChecksum(int pageIndex) throws IOException {
     int firstIndex = pageIndex - pageIndex % CHECKSUMS_PER_READ;
-    if (firstIndex != firstChecksumIndex) {
-      firstChecksumIndex = -1;
-      readBytes(
-          file,
-          PageChecksums.locateChecksum(firstIndex, pageCount),
-          checksums.array(),
-          Math.min(CHECKSUMS_PER_READ, pageCount - firstIndex) * Integer.BYTES);
-      firstChecksumIndex = firstIndex;
+    int slot = pageIndex / CHECKSUMS_PER_READ % CHECKSUM_BLOCK_COUNT;
+    ChecksumBlock block = checksumBlocks[slot];
+    if (block == null || block.firstPageIndex != firstIndex) {
+      byte[] bytes = new byte[Math.min(CHECKSUMS_PER_READ, pageCount - firstIndex) * Integer.BYTES];
+      readBytes(file, PageChecksums.locateChecksum(firstIndex, pageCount), bytes);
+      block = new ChecksumBlock(firstIndex, ByteBuffer.wrap(bytes));
+      checksumBlocks[slot] = block;
     }
-    return checksums.getInt((pageIndex - firstIndex) * Integer.BYTES);
+    return block.checksums.getInt((pageIndex - firstIndex) * Integer.BYTES);
   }
 
   static long locatePage(int pageIndex) {
@@ -269,14 +273,9 @@ public final class PageFile implements PageSource {
   }
 
   private void readBytes(RandomAccessFile source, long offset, byte[] bytes) throws IOException {
-    readBytes(source, offset, bytes, bytes.length);
-  }
-
-  private void readBytes(RandomAccessFile source, long offset, byte[] bytes, int length)
-      throws IOException {
     try {
       source.seek(offset);
-      source.readFully(bytes, 0, length);
+      source.readFully(bytes);
     } catch (IOException e) {
       throw new DamagedFileException("cannot read " + realPath + " at offset " + offset, e);
     }

@@ -49,7 +49,11 @@ final class SqliteSession implements AutoCloseable {
   /** The virtual machine instructions between two polls of the interruption. */
   static final int INSTRUCTIONS_PER_POLL = 2000;
 
-  private static final int PAGE_CACHE_KIB = 512;
+  // The inner pages of a file's B-trees are about this part of it.
+  private static final int PAGE_CACHE_DIVISOR = 256;
+  private static final int MIN_PAGE_CACHE_KIB = 2 << 10;
+  private static final int MAX_PAGE_CACHE_KIB = 32 << 10;
+
   private static final int MAX_CACHED_STATEMENTS = 128;
   private static final int MAX_UNION_KEYS = 4;
   private static final int PRIMARY_CODE_MASK = 0xFF;
@@ -88,8 +92,8 @@ final class SqliteSession implements AutoCloseable {
 
   /**
    * Keeps one statement for each table, column and kind of probe. It selects every column that such
-   * a probe has needed, so new query shapes soon need no new statement. Scans select no extra
-   * column.
+   * a probe has needed, so new query shapes soon need no new statement. Scans, and probes without
+   * columns, select no extra column.
    */
   @SuppressWarnings({"EnumOrdinal", "ReferenceEquality"}) // The key never leaves this session.
   Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
@@ -101,7 +105,8 @@ final class SqliteSession implements AutoCloseable {
     int parameterCount = padParameterCount(probe);
     long fields =
         (((long) table.index() << 16 | probe.column()) << 16 | parameterCount) << 8
-            | probe.kind().ordinal();
+            | probe.kind().ordinal() << 1
+            | (columns.isEmpty() ? 1 : 0);
     // An odd factor keeps the keys distinct, and spreads their hash codes.
     long key = fields * 0x9E3779B97F4A7C15L;
     SqliteStatement statement = statements.get(key);
@@ -210,7 +215,13 @@ final class SqliteSession implements AutoCloseable {
     // In auto-commit mode the driver runs BEGIN and COMMIT after every statement. This setter runs
     // no SQL.
     opened.getConnectionConfig().setAutoCommit(false);
-    Jdbc.executeSql(opened, "PRAGMA cache_size = -" + PAGE_CACHE_KIB);
+    Jdbc.executeSql(
+        opened,
+        "PRAGMA cache_size = -"
+            + Math.clamp(
+                file.toFile().length() / PAGE_CACHE_DIVISOR >> 10,
+                MIN_PAGE_CACHE_KIB,
+                MAX_PAGE_CACHE_KIB));
     opened.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, ValueLimit.MAX_BYTES);
     ProgressHandler.setHandler(
         opened,
