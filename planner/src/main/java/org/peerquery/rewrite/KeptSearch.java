@@ -18,7 +18,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.rewrite.factor.CellSource;
-import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
@@ -290,12 +290,21 @@ final class KeptSearch {
     }
   }
 
-  /** Returns whether an edge to stored rows alone gives its source a goal. */
+  /**
+   * Returns whether an edge to stored rows alone gives its source, which no relay reaches, a goal.
+   */
   boolean passesGoal(CompiledGraph.Edge edge) {
+    int source = edge.source().getPeerIndex();
+    boolean hasSubquery = subqueries[source] != null;
+    if (hasSubquery
+        ? SubqueryBuilder.listOrigins(trace, source).size() == 1
+        : !hasLimitedPeer()
+            && !trace.getGraph().getGraph().departedPeers().contains(getPeerName(source))) {
+      return hasSubquery;
+    }
     SearchContext context = acquireContext();
     try {
-      boolean passes =
-          new SubqueryBuilder(trace, edge.source().getPeerIndex(), context).passesGoal(edge);
+      boolean passes = new SubqueryBuilder(trace, source, context).passesGoal(edge);
       contextSlot.putContext(context);
       return passes;
     } catch (WorkMeter.DeadlineException e) {
@@ -303,14 +312,14 @@ final class KeptSearch {
     }
   }
 
-  /** Returns the goal of a trace entry at {@code node}. */
-  FactoredGoal restoreGoal(int entry, CompiledGraph.Node node) {
+  /** Lists the factors of the goal of a trace entry at {@code node}. */
+  List<Factor> listFactors(int entry, CompiledGraph.Node node) {
     return trace
         .getGoals()
-        .restoreFactoredGoal(
-            trace.getGoalPosition(entry),
-            trace.getGraph().getPeer(node.getPeerIndex()).getFactors(),
-            columnCount);
+        .listFactors(
+            node.getIndex(),
+            trace.getGoalIndex(node, entry),
+            trace.getGraph().getPeer(node.getPeerIndex()).getFactors());
   }
 
   /** A context whose work was aborted must not go back to {@link #contextSlot}. */

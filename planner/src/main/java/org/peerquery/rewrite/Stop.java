@@ -3,11 +3,11 @@ package org.peerquery.rewrite;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -19,10 +19,10 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.AnchorRule;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
@@ -86,12 +86,9 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
           "reads ONLY its source's stored rows in the rules that the query needs");
     }
     Transition transition = Objects.requireNonNull(edge.transition());
-    FactoredGoal goal = search.restoreGoal(entry, edge.target());
-    List<Factor> factors = List.of(goal.getFactors());
-    for (AnchorRule rule : transition.getAnchorRules(goal.getAnchorTable())) {
-      if (factors.stream().allMatch(factor -> rule.matchesWithoutFilters(factor, workspace))
-          && factors.stream()
-              .anyMatch(factor -> rule.transferFactor(factor, workspace).isEmpty())) {
+    List<Factor> factors = search.listFactors(entry, edge.target());
+    for (AnchorRule rule : transition.getAnchorRules(factors.getFirst().getAnchorTable())) {
+      if (failsByFilters(rule, factors, workspace)) {
         return createExclusion(
             Exclusion.Reason.FILTERED,
             "has a filter or a literal that admits no row that the query needs"
@@ -101,10 +98,25 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
     return null;
   }
 
+  /** Returns whether some factors have no unfolding, and each would have one without filters. */
+  private static boolean failsByFilters(
+      AnchorRule rule, List<Factor> factors, Workspace workspace) {
+    boolean fails = false;
+    for (Factor factor : factors) {
+      if (rule.transferFactor(factor, workspace).isEmpty()) {
+        if (!rule.matchesWithoutFilters(factor, workspace)) {
+          return false;
+        }
+        fails = true;
+      }
+    }
+    return fails;
+  }
+
   /** Returns the cause of a stop that is no filter, as an exclusion without peers. */
   Exclusion explainUnmapped(MappingGraph graph) {
     Transition transition = Objects.requireNonNull(edge.transition());
-    for (Factor factor : search.restoreGoal(entry, edge.target()).getFactors()) {
+    for (Factor factor : search.listFactors(entry, edge.target())) {
       String missing = describeUnfilledPart(factor.getGoal().required(), transition, graph);
       if (missing != null) {
         return createExclusion(Exclusion.Reason.UNMAPPED, missing);
@@ -139,13 +151,18 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
         if (domain == null) {
           continue;
         }
-        String name = table.name() + "." + column.name();
         if (rules.stream().allMatch(rule -> rule.heads()[columnIndex] == null)) {
-          return "does not fill the column " + name + describeReader(atom, index, graph);
+          return "does not fill the column "
+              + table.name()
+              + "."
+              + column.name()
+              + describeReader(atom, index, graph);
         }
         if (!domain.allowsKeys() && column.local() && !layout.referencesCodeTable(column)) {
           return "writes keys, which match no literal, to the local column "
-              + name
+              + table.name()
+              + "."
+              + column.name()
               + describeReader(atom, index, graph);
         }
       }
@@ -160,18 +177,19 @@ record Stop(CompiledGraph.Edge edge, KeptSearch search, int entry) {
       return "";
     }
     CompiledGraph.Edge reader = search.getTrace().getEdge(entry);
-    Set<Integer> neededTables =
-        Stream.of(search.restoreGoal(parent, reader.target()).getFactors())
-            .flatMap(factor -> factor.getGoal().required().atoms().stream())
-            .map(Atom::getTableIndex)
-            .collect(Collectors.toSet());
-    List<String> lines =
-        Objects.requireNonNull(graph.mappings().get(reader.mapping())).rules().stream()
-            .filter(rule -> neededTables.contains(rule.targetTableIndex()))
-            .filter(rule -> readsColumn(rule.select(), atom.getTableIndex(), columnIndex))
-            .map(rule -> String.valueOf(rule.line()))
-            .distinct()
-            .toList();
+    BitSet neededTables = new BitSet();
+    for (Factor factor : search.listFactors(parent, reader.target())) {
+      for (Atom needed : factor.getGoal().required().getAtomArray()) {
+        neededTables.set(needed.getTableIndex());
+      }
+    }
+    Set<String> lines = new LinkedHashSet<>();
+    for (Rule rule : Objects.requireNonNull(graph.mappings().get(reader.mapping())).rules()) {
+      if (neededTables.get(rule.targetTableIndex())
+          && readsColumn(rule.select(), atom.getTableIndex(), columnIndex)) {
+        lines.add(String.valueOf(rule.line()));
+      }
+    }
     return ", which mapping '"
         + reader.mapping()
         + "' needs"

@@ -18,6 +18,8 @@ final class QueryCounters {
     /** Executions on this peer as coordinator. */
     ANSWERS_COMPLETE,
     ANSWERS_PARTIAL,
+    /** The answers for which at least one member was sent an assembled subquery. */
+    ANSWERS_WITH_SUBQUERIES,
     ANSWER_ROWS,
     /** Queries that ran again because the confirmed version was newer than the local graph. */
     VERSION_RETRIES,

@@ -212,6 +212,7 @@ final class QueryPipeline {
 
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {
     counters.addCount(answer.isComplete() ? Counter.ANSWERS_COMPLETE : Counter.ANSWERS_PARTIAL, 1);
+    counters.addCount(Counter.ANSWERS_WITH_SUBQUERIES, answer.hasAssembledSubquery() ? 1 : 0);
     counters.addCount(Counter.ANSWER_ROWS, answer.rows().size());
     if (logsAnswers) {
       log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());

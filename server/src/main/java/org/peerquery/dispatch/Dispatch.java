@@ -15,11 +15,13 @@ import org.peerquery.storage.summary.RequestScreen;
  * What the reads of one dispatch share.
  *
  * @param executor evaluates the records that arrive
+ * @param assemblyListener runs for each subquery that is assembled
  * @param isOutdatedMember selects the mirrors that get no request
  */
 record Dispatch(
     EventLoop eventLoop,
     Executor executor,
+    Runnable assemblyListener,
     TargetRouter router,
     ReplicaSelector replicas,
     Predicate<String> isOutdatedMember,

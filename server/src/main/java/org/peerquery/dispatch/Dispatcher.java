@@ -21,6 +21,9 @@ public interface Dispatcher {
     /** Runs once if nearly all peers have answered, and the rest take much longer. */
     default void handleStragglers() {}
 
+    /** Runs for each subquery that its member has to evaluate, because no records serve it. */
+    default void handleAssembledSubquery() {}
+
     /**
      * Receives, on the dispatching thread, a thread-safe action that completes the dispatch at
      * once. The subqueries without a result then fail with {@code TIMEOUT}.

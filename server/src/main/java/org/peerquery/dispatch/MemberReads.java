@@ -179,6 +179,7 @@ final class MemberReads {
   @SuppressWarnings("ReferenceEquality") // narrowFilters returns its argument if it drops nothing.
   private MemberRequest createSubqueryRequest(MemberRead read) {
     dispatch.counters().assembled.increment();
+    dispatch.assemblyListener().run();
     boolean isNarrowed = read.filters() != dispatch.selection().filters();
     return new MemberRequest(
         read,

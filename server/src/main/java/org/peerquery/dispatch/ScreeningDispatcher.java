@@ -122,6 +122,7 @@ record ScreeningDispatcher(
         new Dispatch(
             eventLoop,
             listener.getExecutor(),
+            listener::handleAssembledSubquery,
             router,
             replicas,
             isOutdatedMember,

@@ -19,6 +19,7 @@ import org.peerquery.model.UnreachedReason;
  * @param coverage the peers that the plan involves
  * @param unreached the peers of {@code coverage} whose rows may be missing
  * @param warnings those that depend on the rows; the plan has the others
+ * @param hasAssembledSubquery whether a member was sent its subquery, which is the slower path
  */
 public record Answer(
     List<Row> rows,
@@ -27,7 +28,8 @@ public record Answer(
     boolean isTruncated,
     Coverage coverage,
     SortedMap<String, UnreachedReason> unreached,
-    List<String> warnings) {
+    List<String> warnings,
+    boolean hasAssembledSubquery) {
   public boolean isComplete() {
     return unreached.isEmpty();
   }

@@ -404,6 +404,11 @@ final class Execution {
               }
 
               @Override
+              public void handleAssembledSubquery() {
+                readLog.recordAssembledSubquery();
+              }
+
+              @Override
               public void handleStragglers() {
                 enqueueTask(
                     () -> {

@@ -77,6 +77,7 @@ final class ReadLog implements AutoCloseable {
 
   private final Map<String, Hold> holds = new HashMap<>();
   private int attemptCount = 1;
+  private volatile boolean hasAssembledSubquery;
 
   ReadLog(Dispatcher dispatcher, String asker) {
     this.dispatcher = dispatcher;
@@ -118,6 +119,15 @@ final class ReadLog implements AutoCloseable {
       prepareAttempt(execution, repeated);
     }
     return isConfirmed;
+  }
+
+  /** Thread-safe. */
+  void recordAssembledSubquery() {
+    hasAssembledSubquery = true;
+  }
+
+  boolean hasAssembledSubquery() {
+    return hasAssembledSubquery;
   }
 
   /** Returns the state of each peer that the current attempt has read. */

@@ -343,7 +343,8 @@ final class AnswerWriterTest {
               false,
               Coverage.collectCoverage(plan),
               unreached,
-              List.of());
+              List.of(),
+              /* hasAssembledSubquery= */ false);
       QueryReply reply =
           answerWriter.writeAnswer(
               call,

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactorTable;
-import org.peerquery.rewrite.factor.FactoredGoal;
 
 /**
  * Goals of one search without their tables, as a cached plan keeps them. Immutable.
@@ -143,18 +142,16 @@ public final class GoalStore {
     return goal;
   }
 
-  /** {@code factors} must be the goal's own. */
-  public FactoredGoal restoreFactoredGoal(long position, FactorTable factors, int columnCount) {
-    int[] block = blocks[(int) (position >> Integer.SIZE)];
-    int[] goal = listFeatures(position);
-    Factor[] goalFactors = new Factor[goal.length];
-    Projection[] goalProjections = new Projection[goal.length];
-    for (int index = 0; index < goal.length; index++) {
-      goalFactors[index] = factors.getPackedFactors().getFactor(getFactorId(block, goal[index]));
-      goalProjections[index] = getProjection(block, goal[index]);
-      goal[index] = index;
+  /** Lists the factors of a goal in the order of their ids. {@code factors} must be its own. */
+  public List<Factor> listFactors(int nodeIndex, int goalIndex, FactorTable factors) {
+    int[] factorIds = listFeatures(getPosition(nodeIndex, goalIndex));
+    Arrays.setAll(factorIds, index -> getFactorId(blocks[nodeIndex], factorIds[index]));
+    Arrays.sort(factorIds);
+    List<Factor> listed = new ArrayList<>(factorIds.length);
+    for (int factorId : factorIds) {
+      listed.add(factors.getPackedFactors().getFactor(factorId));
     }
-    return GoalList.joinFeatures(goal, goalFactors, goalProjections, columnCount);
+    return listed;
   }
 
   /** Lists the features with {@code column} of some goals at one node. */
