@@ -3,6 +3,7 @@ package org.peerquery.rewrite.term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SymbolicText;
@@ -147,23 +148,44 @@ final class TemplateTerms {
 
   /**
    * Returns true only if {@code call} fills a template with two placeholders, and has a value
-   * wherever both arguments have one. A separator that overlaps itself could also match across the
-   * end of an argument.
+   * wherever both arguments have one.
    */
   static boolean isUnambiguous(Term.Call call) {
-    if (!(call.function() instanceof FormatText format)
-        || format.segments().size() != 3
-        || !(call.getArgument(0) instanceof Term.Call)
-        || TemplateComposition.canCompose(format.segments())) {
+    return call.getArgument(0) instanceof Term.Call
+        && hasUniqueSeparator(
+            call,
+            (argument, separator) ->
+                argument instanceof Term.Call part
+                    && part.function() instanceof ParseText
+                    && !canContain(part, separator));
+  }
+
+  /**
+   * Returns true only if {@code call} fills a template with two placeholders, and has a value
+   * wherever the template {@code premise} has one. Parts without a space, for example, also lack a
+   * comma and a space.
+   */
+  static boolean isUnambiguousGiven(Term.Call call, Term.Call premise) {
+    return premise.function() instanceof FormatText format
+        && hasUniqueSeparator(
+            call,
+            (argument, separator) -> {
+              int index = premise.arguments().indexOf(argument);
+              return index >= 0
+                  && !SymbolicText.canPartContain(format.segments(), index, separator);
+            });
+  }
+
+  /** A separator that overlaps itself could also match across the end of an argument. */
+  private static boolean hasUniqueSeparator(
+      Term.Call call, BiPredicate<Term, String> lacksSeparator) {
+    if (!(call.function() instanceof FormatText format) || format.segments().size() != 3) {
       return false;
     }
     String separator = format.segments().get(1);
-    return call.arguments().stream()
-            .allMatch(
-                argument ->
-                    argument instanceof Term.Call part
-                        && part.function() instanceof ParseText
-                        && !canContain(part, separator))
+    return lacksSeparator.test(call.getArgument(0), separator)
+        && lacksSeparator.test(call.getArgument(1), separator)
+        && !TemplateComposition.canCompose(format.segments())
         && IntStream.range(1, separator.length())
             .noneMatch(length -> separator.endsWith(separator.substring(0, length)));
   }

@@ -64,6 +64,44 @@ final class TemplateTermsTest {
     assertThat(knownValueCount).isGreaterThan(30_000);
   }
 
+  @Test
+  void templateHasAValueWhereverOneThatDefinesItHas() {
+    int definedCount = 0;
+    int knownValueCount = 0;
+    for (int trial = 0; trial < 5_000; trial++) {
+      Term term = drawFormat(2);
+      Term premise = drawFormat(random.nextInt(2, 4));
+      if (!term.equals(premise) && TermSimplifier.isDefinedBy(term, premise)) {
+        definedCount++;
+        for (int sample = 0; sample < 200; sample++) {
+          Object[] values = {drawPart(), drawPart()};
+          if (Terms.evaluateTerm(premise, values) != null) {
+            assertThat(Terms.evaluateTerm(term, values))
+                .as(() -> term + " given " + premise + " on " + List.of(values))
+                .isNotNull();
+            knownValueCount++;
+          }
+        }
+      }
+    }
+    assertThat(definedCount).isGreaterThan(200);
+    assertThat(knownValueCount).isGreaterThan(10_000);
+  }
+
+  /** Some start with a mark, which NFC merges with a letter before it. */
+  private String drawPart() {
+    return (random.nextInt(8) == 0 ? "\u0308" : "") + drawText(0, 3);
+  }
+
+  private Term drawFormat(int placeholderCount) {
+    List<String> segments = new ArrayList<>(List.of(drawText(0, 1)));
+    Stream.generate(() -> drawText(1, 2)).limit(placeholderCount - 1L).forEach(segments::add);
+    segments.add(drawText(0, 1));
+    return new Term.Call(
+        new ValueFunction.FormatText(segments),
+        Stream.generate(() -> drawTerm(0)).limit(placeholderCount).toList());
+  }
+
   private String drawText(int minTokenCount, int maxTokenCount) {
     return Stream.generate(() -> TOKENS.get(random.nextInt(TOKENS.size())))
         .limit(random.nextInt(minTokenCount, maxTokenCount + 1))
