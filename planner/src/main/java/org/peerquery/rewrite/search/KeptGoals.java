@@ -65,7 +65,14 @@ final class KeptGoals {
   /** Adds the rewriting whose goal the index of its node does not contain. */
   void addRewriting(Rewriting rewriting) {
     getIndex(rewriting.getNode())
-        .addGoal(rewriting.getGoal(), rewriting, Rewriting::markSuperseded, containment);
+        .addGoal(
+            rewriting.getGoal(),
+            rewriting,
+            contained -> {
+              contained.markSuperseded();
+              rewriting.addStepBits(contained.getStepBits());
+            },
+            containment);
     recordRewriting(rewriting);
   }
 
@@ -77,7 +84,7 @@ final class KeptGoals {
 
   private void recordRewriting(Rewriting rewriting) {
     offerShortest(rewriting);
-    rewriting.setTraceEntry(trace.addRewriting(rewriting));
+    trace.addRewriting(rewriting, getIndex(rewriting.getNode()).size());
     changedPeers.set(rewriting.getNode().getPeerIndex());
   }
 
@@ -89,10 +96,12 @@ final class KeptGoals {
   SearchTrace finishTrace() {
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-        if (replay != null && !changedPeers.get(peerIndex)) {
-          replay.copyFlags(node);
-        } else if (replay != null || findIndex(node) != null) {
+        if (changedPeers.get(peerIndex)) {
           flagEntries(node);
+        }
+        GoalIndex<Rewriting> index = findIndex(node);
+        if (index != null) {
+          index.forEach(trace::updateStepBits);
         }
       }
     }
@@ -100,6 +109,9 @@ final class KeptGoals {
   }
 
   private void flagEntries(CompiledGraph.Node node) {
+    if (replay != null) {
+      replay.clearFlags(node);
+    }
     Rewriting mostGeneral = null;
     for (Rewriting rewriting : getIndex(node)) {
       trace.addFlags(rewriting.getTraceEntry(), SearchTrace.KEPT);

@@ -14,18 +14,24 @@ public final class Rewriting {
   private final FeatureTable table;
   private final int[] goal;
   private final CompiledGraph.Node node;
-  private final @Nullable Rewriting parent;
   private final CompiledGraph.@Nullable Edge edge;
-  private final @Nullable Rewriting previousVisit;
   private final int depth;
   private final long priority;
   private @Nullable MappingPath path;
   private boolean superseded;
   private int traceEntry = SearchTrace.NONE;
+  private int tag;
+  private int stepBits;
+
+  /** Not null until {@link #getParent} has restored the parent, and set the fields below. */
+  private @Nullable TraceReplay replay;
+
+  private @Nullable Rewriting parent;
+  private @Nullable Rewriting previousVisit;
 
   // A Bloom filter of the path's nodes, which spares most walks along the path.
-  private final long firstNodeBits;
-  private final long secondNodeBits;
+  private long firstNodeBits;
+  private long secondNodeBits;
 
   Rewriting(
       FeatureTable table,
@@ -33,11 +39,46 @@ public final class Rewriting {
       CompiledGraph.Node node,
       @Nullable Rewriting parent,
       CompiledGraph.@Nullable Edge edge) {
+    this(table, goal, node, edge, parent == null ? 0 : parent.depth + 1);
+    setParent(parent);
+  }
+
+  /** Restores an entry of {@code trace}. Few restored goals need their ancestors. */
+  Rewriting(
+      TraceReplay replay,
+      SearchTrace trace,
+      int entry,
+      FeatureTable table,
+      CompiledGraph.Node node,
+      CompiledGraph.@Nullable Edge edge) {
+    this(table, trace.restoreGoal(entry, table), node, edge, trace.getDepth(entry));
+    this.replay = replay;
+    setTraceEntry(entry, trace.getTag(entry));
+    stepBits = trace.getStepBits(entry);
+    // The search adds its root goals again, so a restored one is only an ancestor.
+    superseded = !trace.isKept(entry) || edge == null;
+  }
+
+  private Rewriting(
+      FeatureTable table,
+      int[] goal,
+      CompiledGraph.Node node,
+      CompiledGraph.@Nullable Edge edge,
+      int depth) {
     this.table = table;
     this.goal = goal;
     this.node = node;
-    this.parent = parent;
     this.edge = edge;
+    this.depth = depth;
+    long order = Long.bitCount(~table.getKnownColumns(goal));
+    priority = appendField(appendField(order, table.countRestrictions(goal)), depth);
+  }
+
+  private void setParent(@Nullable Rewriting parent) {
+    this.parent = parent;
+    if (parent != null) {
+      var _ = parent.getParent();
+    }
     long firstBit = 1L << node.getIndex();
     long secondBit = 1L << (node.getIndex() % SECOND_FILTER_SIZE);
     firstNodeBits = firstBit | (parent == null ? 0 : parent.firstNodeBits);
@@ -52,9 +93,6 @@ public final class Rewriting {
       ancestor = ancestor.parent;
     }
     previousVisit = ancestor;
-    depth = parent == null ? 0 : parent.depth + 1;
-    long order = Long.bitCount(~table.getKnownColumns(goal));
-    priority = appendField(appendField(order, table.countRestrictions(goal)), depth);
   }
 
   /**
@@ -90,6 +128,11 @@ public final class Rewriting {
   }
 
   public @Nullable Rewriting getParent() {
+    TraceReplay source = replay;
+    if (source != null) {
+      replay = null;
+      setParent(source.restoreParent(traceEntry));
+    }
     return parent;
   }
 
@@ -100,7 +143,9 @@ public final class Rewriting {
 
   public MappingPath getPath() {
     if (path == null) {
-      path = parent == null || edge == null ? MappingPath.Empty.INSTANCE : parent.extendPath(edge);
+      Rewriting previous = getParent();
+      path =
+          previous == null || edge == null ? MappingPath.Empty.INSTANCE : previous.extendPath(edge);
     }
     return path;
   }
@@ -126,12 +171,39 @@ public final class Rewriting {
     return traceEntry;
   }
 
-  void setTraceEntry(int entry) {
+  /** The goals at one node should differ in the low bits of {@code number}. */
+  void setTraceEntry(int entry, int number) {
     traceEntry = entry;
+    tag = number & (Integer.SIZE - 1);
+  }
+
+  /** Returns a number below 32 that this goal keeps in all repairs. */
+  int getTag() {
+    return tag;
+  }
+
+  /**
+   * Returns the bit of a <i>step</i>: the unfolding of a goal with {@code tag} over {@code edge}.
+   */
+  static int hashStep(int tag, CompiledGraph.Edge edge) {
+    return 1 << (tag + edge.mapping().hashCode());
+  }
+
+  /**
+   * Returns a Bloom filter of the {@link #hashStep steps} with a result that only this goal is
+   * known to contain. A repair that loses this goal takes those steps again.
+   */
+  int getStepBits() {
+    return stepBits;
+  }
+
+  void addStepBits(int bits) {
+    stepBits |= bits;
   }
 
   /** Returns the last earlier rewriting on the path at the same node, or null. */
   @Nullable Rewriting getPreviousVisit() {
+    var _ = getParent();
     return previousVisit;
   }
 }

@@ -1,7 +1,9 @@
 package org.peerquery.rewrite.search;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.feature.CellFeature;
@@ -30,17 +32,24 @@ public final class SearchTrace {
   /** It is the kept goal with the lowest priority at its node. */
   static final int MOST_GENERAL = 4;
 
-  static final int FLAG_BITS = 3;
-  private static final int ALL_FLAGS = (1 << FLAG_BITS) - 1;
+  static final int ALL_FLAGS = 7;
 
   // The fields of an entry. The edge of a root goal is the inverted index of its node.
   static final int PARENT = 0;
   static final int EDGE = 1;
-  static final int DEPTH_AND_FLAGS = 2;
-  static final int ENTRY_LENGTH = 3;
+
+  /** From the lowest bits on: the flags, the {@link Rewriting#getTag tag} and the depth. */
+  static final int ATTRIBUTES = 2;
+
+  /** See {@link Rewriting#getStepBits}. */
+  static final int STEP_BITS = 3;
+
+  static final int ENTRY_LENGTH = 4;
+  static final int TAG_SHIFT = 3;
+  static final int DEPTH_SHIFT = 8;
 
   /** For each entry, in the arrays of the trace and in a share of the paths. */
-  private static final int ENTRY_BYTES = 22;
+  private static final int ENTRY_BYTES = 26;
 
   private final CompiledGraph graph;
   private final int[] entries;
@@ -71,35 +80,44 @@ public final class SearchTrace {
   /** Counts the entries whose paths {@code other} has changed, which bounds what a repair loses. */
   public int countLostEntries(CompiledGraph other) {
     EdgeDiff diff = other.compareEdges(graph.getEdges());
-    int count = 0;
-    boolean[] isLost = new boolean[getSize()];
-    for (int entry : sortByDepth()) {
-      isLost[entry] =
-          getParent(entry) != NONE
-              && (isLost[getParent(entry)] || diff.findSuccessor(getEdgeIndex(entry)) == null);
-      count += isLost[entry] ? 1 : 0;
-    }
-    return count;
+    return findLostEntries(entry -> diff.findSuccessor(getEdgeIndex(entry)) != null).cardinality();
   }
 
-  /** Lists all entries, each after its parent. */
-  int[] sortByDepth() {
-    int maxDepth = 0;
-    for (int entry = 0; entry < getSize(); entry++) {
-      maxDepth = Math.max(maxDepth, getDepth(entry));
+  /**
+   * Returns the entries that fail {@code keepsStep}, and their descendants. It tests only entries
+   * with a parent that is not lost.
+   */
+  BitSet findLostEntries(IntPredicate keepsStep) {
+    BitSet lost = new BitSet();
+    boolean[] isVisited = new boolean[getSize()];
+    for (int entry = 0; entry < isVisited.length; entry++) {
+      visitEntry(entry, keepsStep, isVisited, lost);
     }
-    int[] positions = new int[maxDepth + 2];
-    for (int entry = 0; entry < getSize(); entry++) {
-      positions[getDepth(entry) + 1]++;
+    return lost;
+  }
+
+  private void visitEntry(int entry, IntPredicate keepsStep, boolean[] isVisited, BitSet lost) {
+    int parent = getParent(entry);
+    if (!isVisited[entry] && parent != NONE) {
+      isVisited[entry] = true;
+      visitEntry(parent, keepsStep, isVisited, lost);
+      if (lost.get(parent) || !keepsStep.test(entry)) {
+        lost.set(entry);
+      }
     }
-    for (int depth = 0; depth < maxDepth; depth++) {
-      positions[depth + 1] += positions[depth];
-    }
-    int[] sorted = new int[getSize()];
-    for (int entry = 0; entry < sorted.length; entry++) {
-      sorted[positions[getDepth(entry)]++] = entry;
-    }
-    return sorted;
+  }
+
+  /** Returns a copy of the fields of all entries, with room for {@code capacity} entries. */
+  int[] copyEntries(int capacity) {
+    return Arrays.copyOf(entries, capacity * ENTRY_LENGTH);
+  }
+
+  int getTag(int entry) {
+    return entries[entry * ENTRY_LENGTH + ATTRIBUTES] >> TAG_SHIFT & (Integer.SIZE - 1);
+  }
+
+  int getStepBits(int entry) {
+    return entries[entry * ENTRY_LENGTH + STEP_BITS];
   }
 
   int getSize() {
@@ -151,11 +169,11 @@ public final class SearchTrace {
   }
 
   public int getDepth(int entry) {
-    return entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] >> FLAG_BITS;
+    return entries[entry * ENTRY_LENGTH + ATTRIBUTES] >> DEPTH_SHIFT;
   }
 
   int getFlags(int entry) {
-    return entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] & ALL_FLAGS;
+    return entries[entry * ENTRY_LENGTH + ATTRIBUTES] & ALL_FLAGS;
   }
 
   public boolean isKept(int entry) {

@@ -1,9 +1,9 @@
 package org.peerquery.rewrite.search;
 
-import static org.peerquery.rewrite.search.SearchTrace.DEPTH_AND_FLAGS;
+import static org.peerquery.rewrite.search.SearchTrace.ALL_FLAGS;
+import static org.peerquery.rewrite.search.SearchTrace.ATTRIBUTES;
 import static org.peerquery.rewrite.search.SearchTrace.EDGE;
 import static org.peerquery.rewrite.search.SearchTrace.ENTRY_LENGTH;
-import static org.peerquery.rewrite.search.SearchTrace.FLAG_BITS;
 import static org.peerquery.rewrite.search.SearchTrace.NONE;
 import static org.peerquery.rewrite.search.SearchTrace.PARENT;
 
@@ -38,50 +38,48 @@ final class TraceBuilder {
     earlierCount = earlier == null ? 0 : earlier.getSize();
     size = earlierCount;
     nodeIndexes = new int[size + 2 * graph.getNodeCount()];
-    entries = new int[nodeIndexes.length * ENTRY_LENGTH];
+    entries =
+        earlier == null
+            ? new int[nodeIndexes.length * ENTRY_LENGTH]
+            : earlier.copyEntries(nodeIndexes.length);
+  }
+
+  /** Gives an entry its node and its last edge in the new graph, which a root goal lacks. */
+  void locateEntry(int entry, CompiledGraph.@Nullable Edge edge, CompiledGraph.Node node) {
+    nodeIndexes[entry] = node.getIndex();
+    entries[entry * ENTRY_LENGTH + EDGE] = edge == null ? ~node.getIndex() : edge.index();
   }
 
   /**
-   * Takes over an entry of the earlier trace, without its flags.
-   *
-   * @param edge its last edge in the new graph, or null for a root goal
+   * Adds {@code rewriting}, whose parent has an entry, without a flag. See {@link
+   * Rewriting#setTraceEntry} for {@code number}.
    */
-  void copyEntry(int entry, CompiledGraph.@Nullable Edge edge, CompiledGraph.Node node) {
-    SearchTrace trace = Objects.requireNonNull(earlier);
-    setEntry(entry, trace.getParent(entry), edge, node, trace.getDepth(entry));
-  }
-
-  /** Adds {@code rewriting}, whose parent has an entry, without a flag. Returns its entry. */
-  int addRewriting(Rewriting rewriting) {
+  void addRewriting(Rewriting rewriting, int number) {
     if (size == nodeIndexes.length) {
       nodeIndexes = Arrays.copyOf(nodeIndexes, 2 * size + 1);
       entries = Arrays.copyOf(entries, nodeIndexes.length * ENTRY_LENGTH);
     }
+    rewriting.setTraceEntry(size, number);
     Rewriting parent = rewriting.getParent();
-    setEntry(
-        size,
-        parent == null ? NONE : parent.getTraceEntry(),
-        rewriting.getEdge(),
-        rewriting.getNode(),
-        rewriting.getDepth());
+    locateEntry(size, rewriting.getEdge(), rewriting.getNode());
+    entries[size * ENTRY_LENGTH + PARENT] = parent == null ? NONE : parent.getTraceEntry();
+    entries[size++ * ENTRY_LENGTH + ATTRIBUTES] =
+        rewriting.getDepth() << SearchTrace.DEPTH_SHIFT
+            | rewriting.getTag() << SearchTrace.TAG_SHIFT;
     newGoals.add(rewriting.getGoal());
-    return size++;
-  }
-
-  private void setEntry(
-      int entry,
-      int parent,
-      CompiledGraph.@Nullable Edge edge,
-      CompiledGraph.Node node,
-      int depth) {
-    nodeIndexes[entry] = node.getIndex();
-    entries[entry * ENTRY_LENGTH + PARENT] = parent;
-    entries[entry * ENTRY_LENGTH + EDGE] = edge == null ? ~node.getIndex() : edge.index();
-    entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] = depth << FLAG_BITS;
   }
 
   void addFlags(int entry, int flags) {
-    entries[entry * ENTRY_LENGTH + DEPTH_AND_FLAGS] |= flags;
+    entries[entry * ENTRY_LENGTH + ATTRIBUTES] |= flags;
+  }
+
+  void clearFlags(int entry) {
+    entries[entry * ENTRY_LENGTH + ATTRIBUTES] &= ~ALL_FLAGS;
+  }
+
+  void updateStepBits(Rewriting rewriting) {
+    entries[rewriting.getTraceEntry() * ENTRY_LENGTH + SearchTrace.STEP_BITS] =
+        rewriting.getStepBits();
   }
 
   /** Omits each entry without a flag at it or at a descendant, and sorts the others by node. */
@@ -89,7 +87,7 @@ final class TraceBuilder {
     int[] firstEntries = new int[graph.getNodeCount() + 1];
     boolean[] isNeeded = new boolean[size];
     for (int flagged = 0; flagged < size; flagged++) {
-      if ((entries[flagged * ENTRY_LENGTH + DEPTH_AND_FLAGS] & ((1 << FLAG_BITS) - 1)) != 0) {
+      if ((entries[flagged * ENTRY_LENGTH + ATTRIBUTES] & ALL_FLAGS) != 0) {
         for (int entry = flagged;
             entry != NONE && !isNeeded[entry];
             entry = entries[entry * ENTRY_LENGTH + PARENT]) {
@@ -132,7 +130,8 @@ final class TraceBuilder {
       int parent = entries[from + PARENT];
       renumbered[to + PARENT] = parent == NONE ? NONE : newIndexes[parent];
       renumbered[to + EDGE] = entries[from + EDGE];
-      renumbered[to + DEPTH_AND_FLAGS] = entries[from + DEPTH_AND_FLAGS];
+      renumbered[to + ATTRIBUTES] = entries[from + ATTRIBUTES];
+      renumbered[to + SearchTrace.STEP_BITS] = entries[from + SearchTrace.STEP_BITS];
     }
     return renumbered;
   }

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalIndex;
@@ -22,12 +25,18 @@ final class TraceReplay {
   private final SearchContext context;
   private final TraceBuilder successor;
   private final BitSet peersWithLosses = new BitSet();
-  private final boolean[] isLost;
-  private final @Nullable Rewriting[] restored;
+  private final BitSet lostEntries;
 
-  // For each node, a linked list of its entries that are more than ancestors.
-  private final int[] firstEntries;
-  private final int[] nextEntries;
+  /** By peer, the {@link Rewriting#getStepBits} of its lost goals. */
+  private final int[] lostStepBits;
+
+  private final Map<Integer, Rewriting> restored = new HashMap<>();
+
+  /** By node, one more than its index in the trace's graph, or 0 if it has no entry to restore. */
+  private final int[] earlierNodes;
+
+  private final List<Rewriting> roots;
+  private final CompiledGraph.Node rootNode;
 
   /** The projections of {@code context} must have the ids of those of {@code trace}. */
   TraceReplay(
@@ -41,36 +50,29 @@ final class TraceReplay {
     this.context = context;
     diff = graph.compareEdges(trace.getGraph().getEdges());
     successor = new TraceBuilder(graph, trace);
-    restored = new Rewriting[trace.getSize()];
-    isLost = new boolean[trace.getSize()];
-    for (int entry : trace.sortByDepth()) {
-      if (trace.getParent(entry) != SearchTrace.NONE) {
-        copyEntry(entry);
-      } else if (isRoot(entry, roots, askerIndex)) {
-        // The search adds its root goals again, so this one is only an ancestor.
-        successor.copyEntry(entry, null, graph.getNodes(askerIndex).getFirst());
-      } else {
-        isLost[entry] = true;
-        peersWithLosses.set(askerIndex);
-      }
-    }
-    nextEntries = new int[trace.getSize()];
-    firstEntries = new int[graph.getNodeCount()];
-    Arrays.fill(firstEntries, SearchTrace.NONE);
-    for (int entry = trace.getSize() - 1; entry >= 0; entry--) {
-      if (!isLost[entry]
-          && trace.getFlags(entry) != 0
-          && trace.getParent(entry) != SearchTrace.NONE) {
-        int nodeIndex = getEdge(entry).source().getIndex();
-        nextEntries[entry] = firstEntries[nodeIndex];
-        firstEntries[nodeIndex] = entry;
+    this.roots = roots;
+    rootNode = graph.getNodes(askerIndex).getFirst();
+    lostStepBits = new int[graph.getPeerCount()];
+    earlierNodes = new int[graph.getNodeCount()];
+    lostEntries =
+        trace.findLostEntries(
+            entry -> {
+              int parent = trace.getParent(entry);
+              return (trace.getParent(parent) != SearchTrace.NONE || keepsRoot(parent))
+                  && keepsStep(entry);
+            });
+    peersWithLosses.set(askerIndex);
+    for (int node = 0; node < trace.getGraph().getNodeCount(); node++) {
+      for (int entry = trace.getFirstEntry(node); entry < trace.getFirstEntry(node + 1); entry++) {
+        copyEntry(entry, node);
       }
     }
   }
 
   /** A factor id has its meaning only at the same instance of the peer. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean isRoot(int entry, List<Rewriting> roots, int askerIndex) {
+  private boolean keepsRoot(int entry) {
+    int askerIndex = rootNode.getPeerIndex();
     CompiledGraph earlier = trace.getGraph();
     return earlier.getPeer(earlier.getPeerIndex(graph.getPeer(askerIndex).getName()))
             == graph.getPeer(askerIndex)
@@ -84,21 +86,30 @@ final class TraceReplay {
         Arrays.stream(first).sorted().toArray(), Arrays.stream(second).sorted().toArray());
   }
 
-  private void copyEntry(int entry) {
-    CompiledGraph.Edge edge = diff.findSuccessor(trace.getEdgeIndex(entry));
-    boolean isParentLost = isLost[trace.getParent(entry)];
-    if (edge == null && !isParentLost) {
-      CompiledGraph.Edge replacement = diff.findReplacement(trace.getEdgeIndex(entry));
-      edge = replacement != null && givesGoal(replacement, entry) ? replacement : null;
+  private boolean keepsStep(int entry) {
+    if (diff.findSuccessor(trace.getEdgeIndex(entry)) != null) {
+      return true;
     }
-    if (edge != null && !isParentLost) {
-      successor.copyEntry(entry, edge, edge.source());
-    } else {
-      isLost[entry] = true;
+    CompiledGraph.Edge replacement = diff.findReplacement(trace.getEdgeIndex(entry));
+    return replacement != null && givesGoal(replacement, entry);
+  }
+
+  private void copyEntry(int entry, int earlierNode) {
+    if (trace.getParent(entry) == SearchTrace.NONE) {
+      successor.clearFlags(entry);
+      successor.locateEntry(entry, null, rootNode);
+      lostStepBits[rootNode.getPeerIndex()] |= keepsRoot(entry) ? 0 : trace.getStepBits(entry);
+    } else if (lostEntries.get(entry)) {
+      successor.clearFlags(entry);
       int peerIndex = graph.findPeerIndex(trace.getEdge(entry).source().getPeerName());
       if (peerIndex >= 0) {
         peersWithLosses.set(peerIndex);
+        lostStepBits[peerIndex] |= trace.isKept(entry) ? trace.getStepBits(entry) : 0;
       }
+    } else {
+      CompiledGraph.Edge edge = getEdge(entry);
+      successor.locateEntry(entry, edge, edge.source());
+      earlierNodes[edge.source().getIndex()] = earlierNode + 1;
     }
   }
 
@@ -140,15 +151,8 @@ final class TraceReplay {
     return diff.getAddedEdges();
   }
 
-  /** Returns the kept rewritings at {@code node}, and a superseded one with the shortest path. */
-  List<Rewriting> restoreRewritings(CompiledGraph.Node node) {
-    List<Rewriting> rewritings = new ArrayList<>();
-    for (int entry = firstEntries[node.getIndex()];
-        entry != SearchTrace.NONE;
-        entry = nextEntries[entry]) {
-      rewritings.add(restoreRewriting(entry, node));
-    }
-    return rewritings;
+  int getLostStepBits(int peerIndex) {
+    return lostStepBits[peerIndex];
   }
 
   /** Returns the builder that starts with the entries that are not lost. */
@@ -156,40 +160,65 @@ final class TraceReplay {
     return successor;
   }
 
-  /** Gives the entries at {@code node} their flags in {@link #getSuccessor}. */
-  void copyFlags(CompiledGraph.Node node) {
-    for (int entry = firstEntries[node.getIndex()];
-        entry != SearchTrace.NONE;
-        entry = nextEntries[entry]) {
-      successor.addFlags(entry, trace.getFlags(entry));
-    }
+  /** Removes the flags of the entries at {@code node} from {@link #getSuccessor}. */
+  void clearFlags(CompiledGraph.Node node) {
+    listEntries(node).forEach(successor::clearFlags);
   }
 
-  /** Returns whether {@code rewriting} was restored, and so was expanded by the earlier search. */
-  boolean isRestored(Rewriting rewriting) {
-    return rewriting.getTraceEntry() < restored.length;
+  /** Returns the kept rewritings at {@code node}, and a superseded one with the shortest path. */
+  List<Rewriting> restoreRewritings(CompiledGraph.Node node) {
+    return listEntries(node).mapToObj(this::restoreRewriting).toList();
+  }
+
+  /**
+   * Returns the kept rewritings whose steps over {@code edge} are among {@code stepBits}. A step
+   * back to a goal's parent can have been omitted, and then has no bit. It is included unless that
+   * parent is kept, and so contains its results.
+   */
+  List<Rewriting> restoreParents(CompiledGraph.Edge edge, int stepBits) {
+    return listEntries(edge.target())
+        .filter(
+            entry ->
+                trace.isKept(entry)
+                    && ((Rewriting.hashStep(trace.getTag(entry), edge) & stepBits) != 0
+                        || (getEdge(entry).target().equals(edge.source())
+                            && !trace.isKept(trace.getParent(entry)))))
+        .mapToObj(this::restoreRewriting)
+        .toList();
+  }
+
+  /** Lists the entries that are more than ancestors. */
+  private IntStream listEntries(CompiledGraph.Node node) {
+    int nextNode = earlierNodes[node.getIndex()];
+    return IntStream.range(
+            trace.getFirstEntry(Math.max(0, nextNode - 1)), trace.getFirstEntry(nextNode))
+        .filter(
+            entry ->
+                trace.getFlags(entry) != 0
+                    && trace.getParent(entry) != SearchTrace.NONE
+                    && !lostEntries.get(entry));
+  }
+
+  /** Returns null for a root goal. */
+  @Nullable Rewriting restoreParent(int entry) {
+    int parent = trace.getParent(entry);
+    return parent == SearchTrace.NONE ? null : restoreRewriting(parent, getEdge(entry).target());
+  }
+
+  private Rewriting restoreRewriting(int entry) {
+    return restoreRewriting(entry, getEdge(entry).source());
   }
 
   private Rewriting restoreRewriting(int entry, CompiledGraph.Node node) {
-    Rewriting rewriting = restored[entry];
-    if (rewriting != null) {
-      return rewriting;
-    }
-    FeatureTable table = context.getTable(node);
-    int[] goal = trace.restoreGoal(entry, table);
-    if (trace.getParent(entry) == SearchTrace.NONE) {
-      rewriting = new Rewriting(table, goal, node, null, null);
-    } else {
-      CompiledGraph.Edge edge = getEdge(entry);
-      rewriting =
-          new Rewriting(
-              table, goal, node, restoreRewriting(trace.getParent(entry), edge.target()), edge);
-    }
-    if (!trace.isKept(entry) || rewriting.getParent() == null) {
-      rewriting.markSuperseded();
-    }
-    rewriting.setTraceEntry(entry);
-    restored[entry] = rewriting;
-    return rewriting;
+    return restored.computeIfAbsent(
+        entry,
+        _ ->
+            new Rewriting(
+                this,
+                trace,
+                entry,
+                context.getTable(node),
+                node,
+                trace.getParent(entry) == SearchTrace.NONE ? null : getEdge(entry)));
   }
 }
