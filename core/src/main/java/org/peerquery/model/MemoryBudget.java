@@ -7,8 +7,8 @@ import java.util.Arrays;
  * queries together leave the garbage collector room to work. See journal/memory-budget.md.
  */
 public enum MemoryBudget {
-  MEMOS(Kind.CACHE, 22),
-  PLANS(Kind.CACHE, 9),
+  MEMOS(Kind.CACHE, 21),
+  PLANS(Kind.CACHE, 10),
   PROJECTED_PLANS(Kind.CACHE, 1),
   RECORDS(Kind.CACHE, 14),
   SUMMARIES(Kind.CACHE, 8),

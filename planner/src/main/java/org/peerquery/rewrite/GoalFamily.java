@@ -51,6 +51,7 @@ final class GoalFamily {
 
   private @Nullable WideGoal planned;
   private int useCount;
+  private long plannedNanos;
 
   /** Whether a wide search awaits its start or its end. */
   private boolean isSearching;
@@ -82,6 +83,15 @@ final class GoalFamily {
 
   synchronized long getMissedRewritingCount() {
     return missedRewritingCount;
+  }
+
+  synchronized @Nullable WideGoal getWideGoal() {
+    return planned;
+  }
+
+  /** Returns how often the wide goal has been used in each nanosecond. */
+  synchronized double computeUseRate() {
+    return useCount / (System.nanoTime() - plannedNanos + 1.0);
   }
 
   /** Returns the wide goal if it has {@code cells} and a plan of any version in {@code plans}. */
@@ -168,6 +178,7 @@ final class GoalFamily {
     WideGoal replaced = planned;
     planned = goal;
     useCount = 0;
+    plannedNanos = System.nanoTime();
     missedRewritingCount = 0;
     missedCpuNanos = 0;
     threshold = Math.max(MIN_THRESHOLD * edgeCount, rewritingCount / THRESHOLD_DIVISOR);

@@ -80,7 +80,14 @@ final class MemoBudget {
           || copy.measureMemoBytes() > SUCCESSOR_SHARE * maxBytes) {
         return;
       }
-      GoalPlanner.planGoal(copy, root, null, SearchLimit.NONE, deadline, SearchScheduler.IMMEDIATE)
+      GoalPlanner.planGoal(
+              copy,
+              root,
+              null,
+              SearchLimit.NONE,
+              deadline,
+              SearchScheduler.IMMEDIATE,
+              /* listsSubqueries= */ true)
           .plan()
           .subqueries()
           .forEach(PeerSubquery::findGoals);

@@ -50,17 +50,24 @@ final class PlanCache {
       Object memoIdentity,
       GoalPlanner.Result result) {}
 
-  /** Plans one root goal. */
+  /** Plans one root goal; see {@link GoalPlanner#planGoal}. */
   interface Search {
     GoalPlanner.Result planGoal(
-        @Nullable KeptSearch earlier, Deadline deadline, SearchScheduler searches);
+        RootGoal root,
+        CompiledGraph graph,
+        @Nullable KeptSearch earlier,
+        SearchLimit limit,
+        Deadline deadline,
+        SearchScheduler searches);
   }
 
+  private final Search search;
   private final Cache<RootGoal, Entry> entries;
 
   private volatile @Nullable Object memoIdentity;
 
-  PlanCache(long maxBytes) {
+  PlanCache(long maxBytes, Search search) {
+    this.search = search;
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
@@ -68,6 +75,14 @@ final class PlanCache {
             .expireAfterAccess(IDLE_LIFETIME)
             .weigher(PlanCache::estimateBytes)
             .build();
+  }
+
+  long getBytes() {
+    return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  void setMaxBytes(long maxBytes) {
+    entries.policy().eviction().orElseThrow().setMaximum(maxBytes);
   }
 
   private static int estimateBytes(RootGoal root, Entry entry) {
@@ -84,7 +99,7 @@ final class PlanCache {
   GoalPlanner.Result getPlan(
       RootGoal root,
       CompiledGraph graph,
-      Search search,
+      SearchLimit limit,
       Deadline deadline,
       SearchScheduler searches) {
     Entry entry = entries.get(root, _ -> new Entry());
@@ -98,11 +113,11 @@ final class PlanCache {
           ErrorCode.OVERLOADED, "a query of the same shape is still being planned; retry later");
     }
     try {
-      GoalPlanner.Result result = updatePlan(root, entry, graph, search, deadline, searches);
+      GoalPlanner.Result result = updatePlan(root, entry, graph, limit, deadline, searches);
       if (result.timedOut()
           && !deadline.isCancelled()
           && entry.backgroundVersion < graph.getGraph().version()) {
-        searches.offerBackgroundSearch(() -> updateInBackground(root, entry, graph, search));
+        searches.offerBackgroundSearch(() -> updateInBackground(root, entry, graph, limit));
       }
       return result;
     } finally {
@@ -111,11 +126,12 @@ final class PlanCache {
   }
 
   /** Takes no lock, so that a search without an end delays no query. */
-  private void updateInBackground(RootGoal root, Entry entry, CompiledGraph graph, Search search) {
+  private void updateInBackground(
+      RootGoal root, Entry entry, CompiledGraph graph, SearchLimit limit) {
     entry.backgroundVersion = graph.getGraph().version();
     Deadline deadline = Deadline.afterMillis(BACKGROUND_TIMEOUT_MILLIS);
     try {
-      updatePlan(root, entry, graph, search, deadline, SearchScheduler.IMMEDIATE);
+      updatePlan(root, entry, graph, limit, deadline, SearchScheduler.IMMEDIATE);
     } catch (SearchLimit.ExceededException e) {
       discardPlan(root);
     }
@@ -164,7 +180,7 @@ final class PlanCache {
       RootGoal root,
       Entry entry,
       CompiledGraph graph,
-      Search search,
+      SearchLimit limit,
       Deadline deadline,
       SearchScheduler searches) {
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
@@ -173,7 +189,7 @@ final class PlanCache {
     }
     VersionedPlan previous = entry.plan;
     KeptSearch earlier = previous == null ? null : previous.result().search();
-    GoalPlanner.Result result = search.planGoal(earlier, deadline, searches);
+    GoalPlanner.Result result = search.planGoal(root, graph, earlier, limit, deadline, searches);
     if (!result.timedOut() && graph.getMemoIdentity().equals(memoIdentity)) {
       entry.offerPlan(
           new VersionedPlan(

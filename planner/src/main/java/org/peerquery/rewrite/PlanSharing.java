@@ -36,16 +36,6 @@ final class PlanSharing {
   /** A projected plan retains the wide and the core plan, which their cache may have evicted. */
   private static final Duration PROJECTION_LIFETIME = Duration.ofMinutes(1);
 
-  /** Returns a plan from the {@link PlanCache}, which searches or repairs it if necessary. */
-  interface PlanSource {
-    GoalPlanner.Result getPlan(
-        RootGoal root,
-        CompiledGraph graph,
-        SearchLimit limit,
-        Deadline deadline,
-        SearchScheduler searches);
-  }
-
   private record Projection(CompiledGraph graph, GoalPlanner.Result result, KeptSearch search) {}
 
   private record Cost(int rewritingCount, long cpuNanos) {
@@ -60,8 +50,8 @@ final class PlanSharing {
   }
 
   private final PlanCache plans;
-  private final PlanSource source;
-  private final WideSearcher wideSearcher;
+  private final PlanCache wideCache;
+  private final WidePlans widePlans;
   private final boolean sharesAlways;
   private final Cache<RootGoal, Projection> projections;
   private final Cache<GoalFamily.Key, GoalFamily> families =
@@ -74,11 +64,11 @@ final class PlanSharing {
    * @param maxBytes the budget of the projected plans
    * @param sharesAlways whether each root goal first waits for a wide search, whatever that costs
    */
-  PlanSharing(PlanCache plans, PlanSource source, long maxBytes, boolean sharesAlways) {
+  PlanSharing(PlanCache plans, PlanCache wideCache, long maxBytes, boolean sharesAlways) {
     this.plans = plans;
-    this.source = source;
+    this.wideCache = wideCache;
     this.sharesAlways = sharesAlways;
-    wideSearcher = new WideSearcher(plans, source);
+    widePlans = new WidePlans(wideCache);
     projections =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -92,13 +82,14 @@ final class PlanSharing {
 
   /** Drops the projected plans, which are not repaired. */
   void setNewestGraph(CompiledGraph graph) {
-    wideSearcher.setNewestGraph(graph);
+    widePlans.setNewestGraph(graph);
     projections.invalidateAll();
   }
 
   @SuppressWarnings("ReferenceEquality") // Each graph version is compiled once.
   GoalPlanner.Result getPlan(
       RootGoal root, CompiledGraph graph, Deadline deadline, SearchScheduler searches) {
+    widePlans.offerSearches(searches);
     Projection known = projections.getIfPresent(root);
     boolean isCurrent = known != null && known.graph() == graph;
     if (known != null && isCurrent && !known.search().hasLimitedPeer()) {
@@ -111,21 +102,19 @@ final class PlanSharing {
             ? null
             : splitRoot(root, graph, deadline);
     if (parts == null) {
-      return source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+      return plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
     }
     List<GoalOutline.Cell> cells = parts.outline().cells();
     GoalFamily family = getFamily(root.peer(), parts.outline().core(), graph);
-    if (sharesAlways && family.findWideGoal(cells, plans) == null) {
+    if (sharesAlways && family.findWideGoal(cells, wideCache) == null) {
       recordDirectSearch(family, cells, new Cost(0, 0));
-      wideSearcher.runSearches(deadline.getRemainingMillis() / 4);
+      widePlans.runSearches(deadline.getRemainingMillis() / 4);
     }
-    GoalFamily.WideGoal wide = family.findWideGoal(cells, plans);
-    // A repair keeps the goals of most members, which a projection has to find again.
+    GoalFamily.WideGoal wide = family.findWideGoal(cells, wideCache);
     Projection projection =
-        wide == null || plans.hasPlan(root)
-            ? null
-            : projectPlan(parts, family, wide, graph, deadline, searches);
+        wide == null ? null : projectPlan(parts, family, wide, graph, deadline, searches);
     if (projection != null) {
+      plans.discardPlan(root);
       projections.put(root, projection);
       projection
           .search()
@@ -134,7 +123,7 @@ final class PlanSharing {
     }
     return wide == null
         ? searchDirectly(root, family, cells, graph, deadline, searches)
-        : source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+        : plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
   }
 
   /** Records the search in {@code family}, which has no wide plan with {@code cells}. */
@@ -147,7 +136,7 @@ final class PlanSharing {
       SearchScheduler searches) {
     CpuShare cpu = new CpuShare();
     try {
-      GoalPlanner.Result result = source.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+      GoalPlanner.Result result = plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
       if (result.timedOut() || result.isShareable()) {
         Cost cost = new Cost(result.plan().statistics().rewritingCount(), cpu.measureCpuNanos());
         meanCost = meanCost.addSample(cost);
@@ -161,7 +150,7 @@ final class PlanSharing {
       }
       throw e;
     } finally {
-      wideSearcher.offerSearches(searches);
+      widePlans.offerSearches(searches);
     }
   }
 
@@ -173,7 +162,7 @@ final class PlanSharing {
 
   private void recordDirectSearch(GoalFamily family, List<GoalOutline.Cell> cells, Cost cost) {
     if (family.recordDirectSearch(cells, cost.rewritingCount(), cost.cpuNanos())) {
-      wideSearcher.addFamily(family);
+      widePlans.addDueFamily(family);
     }
   }
 
@@ -200,7 +189,9 @@ final class PlanSharing {
       CompiledGraph graph,
       Deadline deadline,
       SearchScheduler searches) {
-    KeptSearch wideSearch = repairWideSearch(family, wide, graph, deadline, searches);
+    // A repair that fails leaves half of the time for a direct search.
+    Deadline firstHalf = deadline.shortenBy(deadline.getRemainingMillis() / 2);
+    KeptSearch wideSearch = widePlans.findSearch(family, wide, graph, firstHalf, searches);
     if (wideSearch == null) {
       return null;
     }
@@ -235,36 +226,9 @@ final class PlanSharing {
     SearchLimit limit =
         new SearchLimit((long) MAX_UNSCHEDULED_COST * graph.getEdges().size(), Long.MAX_VALUE);
     try {
-      return source.getPlan(core, graph, limit, deadline, SearchScheduler.IMMEDIATE);
+      return plans.getPlan(core, graph, limit, deadline, SearchScheduler.IMMEDIATE);
     } catch (SearchLimit.ExceededException e) {
-      return source.getPlan(core, graph, SearchLimit.NONE, deadline, searches);
+      return plans.getPlan(core, graph, SearchLimit.NONE, deadline, searches);
     }
-  }
-
-  /** Returns null if that fails. It leaves half of the time for a direct search. */
-  private @Nullable KeptSearch repairWideSearch(
-      GoalFamily family,
-      GoalFamily.WideGoal wide,
-      CompiledGraph graph,
-      Deadline deadline,
-      SearchScheduler searches) {
-    Deadline firstHalf = deadline.shortenBy(deadline.getRemainingMillis() / 2);
-    try {
-      GoalPlanner.Result result =
-          source.getPlan(wide.root(), graph, wide.limit(), firstHalf, searches);
-      if (result.isShareable() || result.timedOut()) {
-        return result.timedOut() ? null : result.search();
-      }
-    } catch (SearchLimit.ExceededException e) {
-      // A change of the graph has made the wide goal too costly.
-    } catch (PeerQueryException e) {
-      if (e.getCode() != ErrorCode.OVERLOADED) {
-        throw e;
-      }
-      return null;
-    }
-    family.recordLoss(wide);
-    plans.discardPlan(wide.root());
-    return null;
   }
 }

@@ -10,7 +10,6 @@ import static org.peerquery.rewrite.search.SearchTrace.PARENT;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalStore;
