@@ -19,6 +19,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.rewrite.factor.GoalAssembler;
+import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledGraphCache;
@@ -100,20 +101,21 @@ final class SearchRepairTest {
     List<String> paths = new ArrayList<>();
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-        GoalIndex<Integer> containers = new GoalIndex<>(context.getTable(node));
+        GoalIndex<int[]> containers = new GoalIndex<>(context.getTable(node));
         for (int entry : actual.getTrace().listEntries(node)) {
-          containers.appendGoal(actual.getTrace().restoreGoal(entry, containers.getTable()), entry);
+          int[] goal = actual.getTrace().restoreGoal(entry, containers.getTable());
+          containers.appendGoal(goal, goal);
         }
         for (int entry : expectedTrace.listEntries(node)) {
           int[] goal = expectedTrace.restoreGoal(entry, containers.getTable());
           // The test by features is less complete than that of whole goals.
           if (!containers.containsGoal(goal, context.getContainment())
               && containers.stream()
+                  .map(container -> assembleGoal(container, containers.getTable(), actual))
                   .noneMatch(
                       container ->
                           workspace.containsGoal(
-                              assembleGoal(actual, container, node),
-                              assembleGoal(expected, entry, node)))) {
+                              container, assembleGoal(goal, containers.getTable(), expected)))) {
             paths.add(String.valueOf(expectedTrace.getPath(entry)));
           }
         }
@@ -122,9 +124,9 @@ final class SearchRepairTest {
     return paths;
   }
 
-  private Goal assembleGoal(KeptSearch search, int entry, CompiledGraph.Node node) {
+  private Goal assembleGoal(int[] goal, FeatureTable table, KeptSearch search) {
     return Objects.requireNonNull(
         GoalAssembler.assembleGoal(
-            search.restoreGoal(entry, node), search.getStrictColumns(), workspace));
+            table.toFactoredGoal(goal), search.getStrictColumns(), workspace));
   }
 }
