@@ -72,7 +72,9 @@ final class StatusReader {
       stat.knownBytes.put(0, stat.bytes, 0, stat.bytes.capacity());
     }
     try {
-      FileStatus status = FileStatus.readStatus(path);
+      FileStatus read = FileStatus.readStatus(path);
+      // A new access time changes the bytes. Callers compare the same instance much faster.
+      FileStatus status = previous != null && previous.equals(read) ? previous : read;
       // The bytes of a symbolic link do not show a change of its target.
       known = status.path().equals(path) ? status : null;
       return status;
