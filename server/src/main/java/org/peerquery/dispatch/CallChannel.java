@@ -92,7 +92,7 @@ abstract class CallChannel implements MessageStream.Listener {
   void handleDisconnection() {}
 
   /** Receives each round trip, without the time for which the other end held its reply. */
-  void recordRoundTrip(long roundTripNanos, long nowNanos) {}
+  void recordRoundTrip(long roundTripNanos) {}
 
   final void submitCall(Call call, FlushScheduler scheduler) {
     if (queuedCalls.size() + sentCalls.size() >= MAX_CALL_COUNT) {
@@ -173,7 +173,7 @@ abstract class CallChannel implements MessageStream.Listener {
     if (timestamp > 0 && interval != null) {
       long nowNanos = System.nanoTime();
       long roundTripNanos = Math.max(0, nowNanos - startNanos - timestamp);
-      recordRoundTrip(roundTripNanos, nowNanos);
+      recordRoundTrip(roundTripNanos);
       baseRoundTrip.recordSample(roundTripNanos, nowNanos);
       interval.recordQueueingDelay(roundTripNanos - baseRoundTrip.getNanos());
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -21,18 +20,13 @@ import org.peerquery.transport.NettyTransport;
  * peer is the last relay of every route. Confined to the event loop.
  */
 final class Delivery {
-  /**
-   * What the deliveries of one peer share.
-   *
-   * @param silentRelays those that have sent nothing since a call to them was hedged
-   */
+  /** What the deliveries of one peer share. */
   record Context(
       NettyTransport transport,
       Relay localRelay,
       FlushScheduler scheduler,
       Function<String, CallChannel> channelSupplier,
-      Set<String> silentRelays,
-      RelayLatencies latencies) {}
+      RelayHealth health) {}
 
   /** A hedge that would add to an overload is considered again at this interval. */
   private static final long HEDGE_RETRY_MILLIS = 100;
@@ -102,9 +96,7 @@ final class Delivery {
         relayCalls.stream().filter(call -> !call.hasFailedOver && !call.hasReply).toList();
     if (silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
       for (RelayCall call : silentCalls) {
-        String relay = routes.getRelays().get(call.relay);
-        if (!context.latencies.isCongested(relay, System.nanoTime())) {
-          context.silentRelays.add(relay);
+        if (context.health.tryMarkSilent(routes.getRelays().get(call.relay))) {
           call.failOver();
         }
       }

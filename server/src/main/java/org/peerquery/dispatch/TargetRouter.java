@@ -3,11 +3,9 @@ package org.peerquery.dispatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -34,10 +32,7 @@ final class TargetRouter {
   private final Supplier<RelayGroups> groupSupplier;
   private final Delivery.Context context;
   private final Map<String, CallChannel> channels = new HashMap<>();
-  private final Set<String> silentRelays = new HashSet<>();
-  private final SlowStart slowStart = new SlowStart();
-  private final RelayLatencies latencies = new RelayLatencies();
-
+  private final RelayHealth health;
   private final Detours relayedDetours;
   private final Detours directDetours;
   private long slowProbeNanos = System.nanoTime();
@@ -45,6 +40,7 @@ final class TargetRouter {
   TargetRouter(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
     this.transport = transport;
     this.groupSupplier = groupSupplier;
+    this.health = new RelayHealth(transport::isSuspected, System::nanoTime);
     this.context =
         new Delivery.Context(
             transport,
@@ -52,8 +48,7 @@ final class TargetRouter {
             new FlushScheduler(
                 transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
             relay -> channels.computeIfAbsent(relay, RelayChannel::new),
-            silentRelays,
-            latencies);
+            health);
     this.relayedDetours =
         new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
     this.directDetours =
@@ -78,7 +73,9 @@ final class TargetRouter {
     Detours detours = isDirect ? directDetours : relayedDetours;
     RelayGroups routes = isDirect && detours.isEmpty() ? RelayGroups.NONE : groupSupplier.get();
     long startNanos = System.nanoTime();
-    BitSet excluded = findAvoidedRelays(routes, startNanos);
+    probeAvoidedRelays(routes);
+    BitSet excluded =
+        health.selectAvoidedRelays(routes.getRelays(), ThreadLocalRandom.current().nextDouble());
     List<Runnable> cancellations = new ArrayList<>();
     Delivery delivery =
         new Delivery(
@@ -121,31 +118,10 @@ final class TargetRouter {
     String relay = relayedDetours.findRelay(peer);
     if (relay == null) {
       RelayGroups routes = groupSupplier.get();
-      int index = routes.selectRelay(peer, findUnusableRelays(routes));
+      int index = routes.selectRelay(peer, routes.findRelays(health::isUnusable));
       relay = index < routes.getRelays().size() ? routes.getRelays().get(index) : peer;
     }
     return relay.equals(transport.getLocalName()) ? peer : relay;
-  }
-
-  private BitSet findAvoidedRelays(RelayGroups routes, long nowNanos) {
-    if (routes.getRelays().isEmpty()) {
-      return new BitSet();
-    }
-    probeSlowRelays(routes);
-    BitSet unusable = findUnusableRelays(routes);
-    BitSet avoided =
-        slowStart.selectAvoidedRelays(
-            routes.getRelays(), unusable, nowNanos, ThreadLocalRandom.current().nextDouble());
-    avoided.or(unusable);
-    if (!silentRelays.isEmpty()) {
-      // Each call would wait for its own hedge, and a query's calls would use up its peers' time.
-      avoided.or(routes.findRelays(silentRelays::contains));
-    }
-    return avoided;
-  }
-
-  private BitSet findUnusableRelays(RelayGroups routes) {
-    return routes.findRelays(relay -> transport.isSuspected(relay) || latencies.isSlow(relay));
   }
 
   private List<String> listDetourRelays() {
@@ -156,12 +132,12 @@ final class TargetRouter {
         .toList();
   }
 
-  /** A relay that gets no calls has no round trips that could show its recovery. */
-  private void probeSlowRelays(RelayGroups routes) {
-    if (System.nanoTime() - slowProbeNanos > SLOW_PROBE_INTERVAL_NANOS) {
+  private void probeAvoidedRelays(RelayGroups routes) {
+    if (!routes.getRelays().isEmpty()
+        && System.nanoTime() - slowProbeNanos > SLOW_PROBE_INTERVAL_NANOS) {
       slowProbeNanos = System.nanoTime();
       for (String relay : routes.getRelays()) {
-        if (latencies.isSlow(relay) || silentRelays.contains(relay)) {
+        if (health.needsProbe(relay)) {
           sendProbes(List.of(relay), relay, new BitSet(), (_, _) -> {});
         }
       }
@@ -171,7 +147,7 @@ final class TargetRouter {
   private void probePeers(
       List<String> peers, @Nullable String relay, BiConsumer<String, Boolean> listener) {
     if (!peers.isEmpty()) {
-      sendProbes(peers, relay, findUnusableRelays(groupSupplier.get()), listener);
+      sendProbes(peers, relay, groupSupplier.get().findRelays(health::isUnusable), listener);
     }
   }
 
@@ -210,9 +186,8 @@ final class TargetRouter {
     }
 
     @Override
-    void recordRoundTrip(long roundTripNanos, long nowNanos) {
-      silentRelays.remove(relay);
-      latencies.recordRoundTrip(relay, roundTripNanos, nowNanos);
+    void recordRoundTrip(long roundTripNanos) {
+      health.recordRoundTrip(relay, roundTripNanos);
     }
   }
 }
