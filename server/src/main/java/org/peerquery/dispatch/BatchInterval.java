@@ -28,7 +28,7 @@ final class BatchInterval {
   /** The minimum is multiplied by the rate of queries divided by this, from 1 to the maximum. */
   private static final double BASE_QUERIES_PER_SECOND = 128;
 
-  private static final double MAX_LOAD_FACTOR = 3;
+  private static final double MAX_LOAD_FACTOR = 2;
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final long minNanos;

@@ -24,7 +24,7 @@ final class SummaryChecker {
   /** Under load, the queries of one interval share a sweep. */
   private static final long MIN_INTERVAL_MILLIS = 8;
 
-  private static final long MAX_INTERVAL_MILLIS = 24;
+  private static final long MAX_INTERVAL_MILLIS = 16;
 
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SWEEP_TIMEOUT_MILLIS = 5_000;

@@ -12,7 +12,7 @@ class BatchIntervalTest {
   void minimumFollowsTheRateOfQueries() {
     BatchInterval interval = new BatchInterval(25, 200, 4);
     long nowNanos = 0;
-    for (int[] rateAndMillis : new int[][] {{100, 25}, {256, 50}, {2_000, 75}, {2, 25}}) {
+    for (int[] rateAndMillis : new int[][] {{100, 25}, {200, 39}, {2_000, 50}, {2, 25}}) {
       for (int count = 0; count < 2 * rateAndMillis[0]; count += 2) {
         nowNanos += 2_000_000_000 / rateAndMillis[0];
         interval.recordQueries(2, nowNanos);
