@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexUse;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
-import org.peerquery.storage.snapshot.CasePrefixProbes;
 import org.peerquery.storage.snapshot.WordProbes;
 
 /**
@@ -64,7 +63,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     DESCENDING_RANGE,
     /** An FTS5 query on a snapshot's word index. */
     WORDS,
-    /** The cases of each character of a prefix. Only a snapshot gets it. */
+    /** Text that starts with the one parameter in any case. Only a snapshot gets it. */
     CASE_PREFIX,
     /** A range of a snapshot's vocabulary, then a substring of the words to find. */
     WORD_PART,
@@ -140,9 +139,6 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);
     }
     StoredColumn stored = table.columns().get(column).stored();
-    if (kind == Kind.CASE_PREFIX) {
-      return " WHERE " + CasePrefixProbes.formatCondition(table, stored);
-    }
     String operand = stored.probeSql();
     String placeholder = stored.parameterSql();
     if (kind == Kind.PERIOD_RANGE) {

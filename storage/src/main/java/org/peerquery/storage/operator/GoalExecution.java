@@ -110,7 +110,17 @@ final class GoalExecution {
           || best == null
           || !((isSelective && joinSearchedRows(paths))
               || joinOtherPath(best, paths.subList(1, paths.size())))) {
-        joinRows(best == null ? 0 : best.atomIndex(), rows, false);
+        int atomIndex = best == null ? 0 : best.atomIndex();
+        if (!rows.isFullyBuffered() && request.task().fetcher().isEmbedded()) {
+          stopAtForecast(
+              rows,
+              count -> {
+                try (PathCounter counter = request.task().fetcher().createCounter()) {
+                  return counter.exceedsCount(getTableIndex(atomIndex), best, count);
+                }
+              });
+        }
+        joinRows(atomIndex, rows, false);
       }
     }
   }
@@ -134,12 +144,31 @@ final class GoalExecution {
         joinAllPaths(List.of(smallest));
       } else if (found != null) {
         try (RowStream rows = openRows(found)) {
-          rows.readAhead(RowStream.READ_AHEAD_BYTES);
+          if (!rows.readAhead(RowStream.READ_AHEAD_BYTES)) {
+            stopAtForecast(rows, count -> found.rowCount > count);
+          }
           joinRows(found.search.atomIndex(), rows, false);
         }
       }
       return smallest != null || found != null;
     }
+  }
+
+  private void stopAtForecast(RowStream rows, OverflowForecast.StartRows startRows) {
+    TaskState task = request.task();
+    OverflowForecast forecast =
+        new OverflowForecast(
+            task.collector().getRowLimit(),
+            () -> task.collector().buildTruncatedResult().rows().size(),
+            task.budget()::getUsedTimeShare,
+            startRows);
+    rows.limitRows(
+        rowCount -> {
+          if (forecast.predictsOverflow(rowCount)) {
+            throw task.budget().stopAtRowLimit();
+          }
+          return true;
+        });
   }
 
   /** Counts those of {@code paths} that have an index, unless each count would be a round trip. */

@@ -14,13 +14,13 @@ import org.peerquery.storage.connector.Probe;
  */
 final class PathCounter implements AutoCloseable {
   private final class Count {
-    final AccessPath path;
+    final @Nullable AccessPath path;
     final int tableIndex;
     final Iterator<Probe> probes;
     @Nullable Cursor cursor;
     long entryCount;
 
-    Count(AccessPath path, int tableIndex) throws SQLException {
+    Count(@Nullable AccessPath path, int tableIndex) throws SQLException {
       this.path = path;
       this.tableIndex = tableIndex;
       probes = reader.planProbes(tableIndex, path).iterator();
@@ -55,6 +55,12 @@ final class PathCounter implements AutoCloseable {
 
   PathCounter(TableReader reader) {
     this.reader = reader;
+  }
+
+  /** Returns whether {@code path}, or else the table, has more than {@code count} entries. */
+  boolean exceedsCount(int tableIndex, @Nullable AccessPath path, long count) throws SQLException {
+    counts.add(new Count(path, tableIndex));
+    return counts.getLast().exceedsCount(count);
   }
 
   void addPath(int tableIndex, AccessPath path) throws SQLException {

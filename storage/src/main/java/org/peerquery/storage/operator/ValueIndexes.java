@@ -33,8 +33,8 @@ public final class ValueIndexes {
   /** Each entry counts as at least this, which bounds their number and their temporary files. */
   private static final long MIN_ENTRY_BYTES = MAX_TOTAL_BYTES / 256;
 
-  /** Exceeds the time slice of the event loop. */
-  private static final long MIN_BUILD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /** Reaches the time slice of quick subqueries, so that they do not wait for a build. */
+  private static final long MIN_BUILD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A build that each search's deadline cuts short would be repeated without end. */
   private static final long BUILD_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
@@ -100,6 +100,35 @@ public final class ValueIndexes {
         : new RowIdProbes(entry.tuples, index.sortTuples(tuples, order.isDescending()));
   }
 
+  /** Builds the indexes that {@code previous} has of the equal ones among {@code tables}. */
+  public void rebuildIndexes(
+      ValueIndexes previous, Session session, List<PublishedTable> tables, WorkBudget budget)
+      throws SQLException {
+    Map<Key, List<Term>> termsByKey = new HashMap<>();
+    synchronized (ENTRIES) {
+      ENTRIES.forEach(
+          (key, entry) -> {
+            if (key.owner.equals(previous) && entry.tuples != null) {
+              termsByKey.put(key, List.copyOf(entry.indexesByTerm.keySet()));
+            }
+          });
+    }
+    for (Map.Entry<Key, List<Term>> terms : termsByKey.entrySet()) {
+      Key key = terms.getKey();
+      for (PublishedTable table : tables) {
+        Entry entry =
+            table.fromSql().equals(key.tableSql) && table.columns().equals(key.tableColumns)
+                ? findEntry(session, table, key.source, budget)
+                : null;
+        for (Term term : terms.getValue()) {
+          if (entry != null && entry.tuples != null) {
+            var _ = findTermIndex(entry, entry.tuples, term, budget);
+          }
+        }
+      }
+    }
+  }
+
   /** Frees this instance's indexes, and with them their copies of cells. */
   public void dropIndexes() {
     synchronized (ENTRIES) {
@@ -115,32 +144,35 @@ public final class ValueIndexes {
       return null;
     }
     Key key = new Key(this, table.fromSql(), table.columns(), source);
+    Entry previous;
     synchronized (ENTRIES) {
-      Entry entry = ENTRIES.get(key);
-      // A commit hardly brings a table below a limit.
-      if (entry != null && (entry.stateId == stateId || entry.tuples == null)) {
-        return entry;
-      }
+      previous = ENTRIES.get(key);
     }
-    Entry entry =
-        new Entry(
-            stateId,
-            session.hasRowIds(table)
-                ? runBuild(
-                    () -> TupleIndex.buildIndex(session, table, source, MAX_INDEX_BYTES, budget),
-                    budget)
-                : null);
+    // A commit hardly brings a table below a limit.
+    if (previous != null && (previous.stateId == stateId || previous.tuples == null)) {
+      return previous;
+    }
+    TupleIndex tuples =
+        session.hasRowIds(table)
+            ? runBuild(
+                () -> TupleIndex.buildIndex(session, table, source, MAX_INDEX_BYTES, budget), budget)
+            : null;
     session.checkSnapshot();
+    Entry entry = new Entry(stateId, tuples);
+    boolean hasSameTuples =
+        previous != null
+            && previous.tuples != null
+            && tuples != null
+            && tuples.tuples().equals(previous.tuples.tuples());
     synchronized (ENTRIES) {
-      ENTRIES.entrySet().removeIf(old -> isOutdated(old.getKey(), old.getValue(), stateId));
+      if (previous != null && hasSameTuples) {
+        entry.indexesByTerm.putAll(previous.indexesByTerm);
+        entry.byteCount = Math.max(entry.byteCount, previous.byteCount);
+      }
       ENTRIES.put(key, entry);
       evictEntries();
     }
     return entry;
-  }
-
-  private boolean isOutdated(Key key, Entry entry, long stateId) {
-    return key.owner.equals(this) && entry.stateId != stateId && entry.tuples != null;
   }
 
   private static @Nullable TermIndex findTermIndex(

@@ -1,5 +1,9 @@
 package org.peerquery.storage.scheduler;
 
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Deadline;
+import java.sql.SQLException;
+import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +39,7 @@ import org.peerquery.storage.summary.VersionedCache;
  */
 public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
 
+  private static final long REBUILD_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
   private static final long MEDIUM_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   // A process can have many snapshots open, whose large results must fit its heap together.
@@ -140,6 +145,26 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   public void runWarmUp() {
     batchQueue.pollDatabase();
     SubqueryWarmUp.runLookups(catalog.getLayout(), /* hasWordIndexes= */ isImmutable, this);
+  }
+
+  /**
+   * Builds in the calling thread the {@link ValueIndexes} that {@code previous} has needed, so that
+   * no subquery waits for them. {@code session} must read this evaluator's immutable data.
+   */
+  public void rebuildIndexes(DatabaseEvaluator previous, Session session) {
+    WorkBudget budget =
+        new WorkBudget(
+            Deadline.afterMillis(REBUILD_TIMEOUT_MILLIS),
+            WorkBudget.UNLIMITED,
+            WorkBudget.UNLIMITED,
+            session);
+    try {
+      session.beginSnapshot(budget::pollFromEngine);
+      valueIndexes.rebuildIndexes(
+          previous.valueIndexes, session, catalog.getSchema().tables(), budget);
+    } catch (SQLException | PeerQueryException | WorkBudget.StoppedException e) {
+      LoggerFactory.getLogger(DatabaseEvaluator.class).debug("A subquery builds the indexes", e);
+    }
   }
 
   /**

@@ -168,6 +168,12 @@ public final class WorkBudget {
     return stopReason != null;
   }
 
+  /** Returns the part of the time until the deadline that this attempt has taken. */
+  public synchronized double getUsedTimeShare() {
+    double elapsedMillis = started ? (System.nanoTime() - startNanos) / 1e6 : 0;
+    return elapsedMillis / (elapsedMillis + Math.max(1, deadline.getRemainingMillis()));
+  }
+
   /** Returns the work that was counted so far, as a time. */
   public synchronized long getWorkNanos() {
     return polledUnits * NANOS_PER_UNIT;

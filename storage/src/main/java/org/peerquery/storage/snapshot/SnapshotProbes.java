@@ -131,7 +131,7 @@ public final class SnapshotProbes {
     for (LikePattern pattern : domain.listRequiredLikes()) {
       if (pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
         return pattern.ignoreCase()
-            ? CasePrefixProbes.planProbe(columnIndex, pattern.getPrefix())
+            ? new Probe(Probe.Kind.CASE_PREFIX, columnIndex, List.of(pattern.getPrefix()))
             : null;
       }
     }

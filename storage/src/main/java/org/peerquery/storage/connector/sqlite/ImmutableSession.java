@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector.sqlite;
 
+import org.peerquery.storage.snapshot.CasePrefixCursor;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -66,7 +67,8 @@ public final class ImmutableSession implements Session {
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
-    return session.openCursor(table, columns, probe);
+    return probe.kind() == Probe.Kind.CASE_PREFIX
+ ? new CasePrefixCursor(this, table, columns, probe) : session.openCursor(table, columns, probe);
   }
 
   @Override
