@@ -155,7 +155,8 @@ public final class ValueIndexes {
     TupleIndex tuples =
         session.hasRowIds(table)
             ? runBuild(
-                () -> TupleIndex.buildIndex(session, table, source, MAX_INDEX_BYTES, budget), budget)
+                () -> TupleIndex.buildIndex(session, table, source, MAX_INDEX_BYTES, budget),
+                budget)
             : null;
     session.checkSnapshot();
     Entry entry = new Entry(stateId, tuples);

@@ -47,8 +47,8 @@ public final class BatchQueue {
 
   private static final long SLICE_REDUCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** The work of one inline task, and the time after which a batch starts no further one. */
-  private static final long INLINE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  /** The time after which a batch starts no further inline task. */
+  private static final long INLINE_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -141,17 +141,16 @@ public final class BatchQueue {
   }
 
   /**
-   * Runs the leading record fetches of {@code tasks} in the calling thread, which saves two thread
-   * switches, and returns their completions. Runs none if tasks are waiting or running.
+   * Runs the leading record fetches of {@code batch} in the calling thread, which saves two thread
+   * switches. Runs none if tasks are waiting or running. Returns how many tasks it has added to the
+   * batch's completions or passed to the next queue.
    */
-  List<Completion> runInline(List<Task> tasks) {
+  int runInline(Batch batch) {
     if (hasQueuedBatch() || !workerLock.tryLock()) {
-      return List.of();
+      return 0;
     }
     try {
-      return closed || inlineBackoff == null || !inlineBackoff.isExpired()
-          ? List.of()
-          : runFetches(tasks);
+      return closed || inlineBackoff == null || !inlineBackoff.isExpired() ? 0 : runFetches(batch);
     } finally {
       workerLock.unlock();
     }
@@ -163,25 +162,30 @@ public final class BatchQueue {
     }
   }
 
-  private List<Completion> runFetches(List<Task> tasks) {
-    List<Completion> completions = new ArrayList<>(tasks.size());
+  private int runFetches(Batch batch) {
     long startNanos = System.nanoTime();
     long elapsedNanos = 0;
-    for (int index = 0; index < tasks.size() && elapsedNanos < INLINE_SLICE_NANOS; index++) {
-      Task task = tasks.get(index);
+    int count = 0;
+    for (; count < batch.tasks().size() && elapsedNanos < INLINE_BATCH_NANOS; count++) {
+      Task task = batch.tasks().get(count);
       Completion completion =
-          worker.runInlineFetch(task, INLINE_SLICE_NANOS, startNanos + INLINE_TIMEOUT_NANOS);
+          worker.runInlineFetch(task, QUICK_SLICE_NANOS, startNanos + INLINE_TIMEOUT_NANOS);
       elapsedNanos = System.nanoTime() - startNanos;
-      if (completion == null) {
+      if (completion != null) {
+        batch.earlyCompletions().add(completion);
+      } else if (worker.hasUsedUpSlice() && elapsedNanos < INLINE_TIMEOUT_NANOS) {
+        // This queue's thread would stop it at the same point.
+        counters.addCount(Counter.DEMOTIONS, 1);
+        slicedQueue.submitTask(task, batch.listener());
+      } else {
         break;
       }
-      completions.add(completion);
     }
     worker.endBatch();
     if (elapsedNanos >= INLINE_TIMEOUT_NANOS) {
       inlineBackoff = Deadline.afterMillis(INLINE_BACKOFF_MILLIS);
     }
-    return completions;
+    return count;
   }
 
   /** Fails the queued tasks and interrupts and awaits the running ones, in the later queues too. */

@@ -1,10 +1,7 @@
 package org.peerquery.storage.scheduler;
 
-import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Deadline;
-import java.sql.SQLException;
-import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -14,7 +11,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.MemoryBudget;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
@@ -28,6 +27,7 @@ import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.StateChange;
 import org.peerquery.storage.summary.SummaryFile;
 import org.peerquery.storage.summary.VersionedCache;
+import org.slf4j.LoggerFactory;
 
 /**
  * Evaluates subqueries on a {@link Catalog}, in a multilevel queue of up to three levels.
@@ -278,15 +278,14 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       List<Completion> completions,
       boolean mayRunInline) {
     counters.addCount(Counter.CACHED_SUBQUERIES, completions.size());
-    List<Completion> finished = mayRunInline ? batchQueue.runInline(tasks) : List.of();
-    completions.addAll(finished);
-    Batch batch =
-        new Batch(
-            tasks.subList(finished.size(), tasks.size()), listener, completions, System.nanoTime());
-    if (batch.tasks().isEmpty()) {
+    long arrivalNanos = System.nanoTime();
+    Batch batch = new Batch(tasks, listener, completions, arrivalNanos);
+    int count = mayRunInline ? batchQueue.runInline(batch) : 0;
+    if (count < tasks.size()) {
+      batchQueue.submitBatch(
+          new Batch(tasks.subList(count, tasks.size()), listener, completions, arrivalNanos));
+    } else if (!completions.isEmpty()) {
       batch.deliverCompletions(completions);
-    } else {
-      batchQueue.submitBatch(batch);
     }
   }
 

@@ -200,6 +200,7 @@ public final class Worker implements AutoCloseable {
    * endNanos}.
    */
   @Nullable Completion runInlineFetch(Task task, long sliceNanos, long endNanos) {
+    stopReason = null;
     Selection selection = task.selection();
     if (!selection.isProbe()
         || selection.snapshot() != null
@@ -265,6 +266,11 @@ public final class Worker implements AutoCloseable {
     } finally {
       budget = null;
     }
+  }
+
+  /** Returns whether the latest task was stopped at the end of its time slice. */
+  boolean hasUsedUpSlice() {
+    return stopReason == WorkBudget.StopReason.TIME_SLICE;
   }
 
   /** See {@link WorkBudget#extendSliceWhile}. */

@@ -84,7 +84,8 @@ public final class CasePrefixCursor implements Cursor {
 
   /**
    * Returns the least variant that {@code text} begins with or sorts before, among those that begin
-   * with its first {@code position} code points, which end at {@code offset}. Null if there is none.
+   * with its first {@code position} code points, which end at {@code offset}. Null if there is
+   * none.
    */
   private @Nullable String findLaterVariant(String text, int position, int offset) {
     if (position == cases.size()) {

@@ -1,6 +1,5 @@
 package org.peerquery.storage.connector.sqlite;
 
-import org.peerquery.storage.snapshot.CasePrefixCursor;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.snapshot.CasePrefixCursor;
 
 /**
  * Reads an SQLite file that never changes, so it takes no lock and checks no version. The state id
@@ -68,7 +68,8 @@ public final class ImmutableSession implements Session {
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
     return probe.kind() == Probe.Kind.CASE_PREFIX
- ? new CasePrefixCursor(this, table, columns, probe) : session.openCursor(table, columns, probe);
+        ? new CasePrefixCursor(this, table, columns, probe)
+        : session.openCursor(table, columns, probe);
   }
 
   @Override
