@@ -11,7 +11,7 @@ import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
 
 /** Generates a small cyclic network with queries, mapping edits and failing peers. */
-final class RandomNetwork {
+public final class RandomNetwork {
   private static final int QUERY_COUNT = 5;
   private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 2);
 
@@ -27,7 +27,7 @@ final class RandomNetwork {
   }
 
   /** Returns the case for {@code seed}, without expected rows. */
-  static CaseFile generateCase(long seed) {
+  public static CaseFile generateCase(long seed) {
     return generateCase(seed, Attribute.FAMILIES);
   }
 

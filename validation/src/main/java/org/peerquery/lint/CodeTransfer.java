@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Functions;
@@ -31,10 +32,15 @@ final class CodeTransfer {
     INSTANCE
   }
 
+  /** A code that is one of {@code values}. */
+  record AnyOf(Set<Object> values) {}
+
   /** A conjunct that requires a column to be, or not to be, among {@code values}. */
   private record CodeFilter(int column, List<Object> values, boolean negated) {
     boolean acceptsCode(@Nullable Object code) {
-      return code != null && values.contains(code) != negated;
+      return code instanceof AnyOf(Set<Object> codes)
+          ? codes.stream().anyMatch(this::acceptsCode)
+          : code != null && values.contains(code) != negated;
     }
   }
 
@@ -102,7 +108,26 @@ final class CodeTransfer {
     for (int column = 0; column < outputs.size(); column++) {
       Object code = evaluateCode(outputs.get(column), codes);
       if (code != null) {
-        targetCodes.put(column, allTestedCodes.contains(code) ? code : Untested.INSTANCE);
+        targetCodes.put(column, code instanceof AnyOf || allTestedCodes.contains(code) ? code : Untested.INSTANCE);
+      }
+    }
+    return targetCodes;
+  }
+
+  /**
+   * Adds the results of a {@code CASE} to {@code targetCodes}, for each of {@code columns} whose code
+   * is unknown.
+   */
+  Map<Integer, Object> addCaseResults(Map<Integer, Object> targetCodes, Set<Integer> columns) {
+    for (int column : columns) {
+      if (outputs.get(column) instanceof Expression.Call(ValueFunction.CodeList list, var _)) {
+        targetCodes.putIfAbsent(
+            column,
+            new AnyOf(
+                Stream.concat(
+                        list.codes().stream().flatMap(code -> Stream.ofNullable(code.output())),
+                        Stream.ofNullable(list.otherwise()))
+                    .collect(Collectors.toSet())));
       }
     }
     return targetCodes;
@@ -115,7 +140,7 @@ final class CodeTransfer {
     if (expression instanceof Expression.Call call
         && call.function() instanceof ValueFunction.CodeList) {
       Object input = evaluateCode(call.arguments().getFirst(), codes);
-      return input == null
+      return input == null || input instanceof AnyOf
           ? null
           : Objects.requireNonNullElse(
               Functions.applyFunction(call.function(), List.of(input)), Untested.INSTANCE);

@@ -41,7 +41,7 @@ import org.peerquery.model.Table;
  *
  * <p>Each member has its own {@link Lane}s of a {@link MaskGraph}. A rule passes columns on once
  * the tables, columns and codes that it needs have arrived in that lane. The model merges paths and
- * does not compare keys, so it can claim too much: what does not arrive here arrives in no answer.
+ * does not compare keys, so it can claim too much, but a loss that it finds is real.
  *
  * <p>Add all rules, then call {@link #finishModel}. Not thread-safe.
  */
@@ -50,7 +50,7 @@ final class FlowModel {
 
   /**
    * @param storedNode is set if the peer is the followed member
-   * @param arrivalNode is set if any row of the followed member is at the peer
+   * @param arrivalNode is set if a path leads from the followed member to the peer
    * @param activeNode the gates of the rules that read the peer open only while it is set
    */
   record PeerNodes(
@@ -160,8 +160,8 @@ final class FlowModel {
             masks.addCondition());
     peers.add(peer);
     peersByName.put(name, peer);
+    masks.addEdge(peer.storedNode(), TRUE_NODE, peer.arrivalNode());
     for (TableNodes table : tables) {
-      masks.addEdge(table.rowNode, TRUE_NODE, peer.arrivalNode());
       masks.addEdge(peer.storedNode(), TRUE_NODE, internNode(table.storedVariant, ROW));
       for (int node : table.filledNodes) {
         masks.addEdge(peer.storedNode(), TRUE_NODE, node);
@@ -173,8 +173,9 @@ final class FlowModel {
   }
 
   List<RuleNodes> addMapping(Mapping mapping) {
-    int activeNode = getPeer(mapping.source()).activeNode();
-    return mapping.rules().stream().map(rule -> addRule(mapping, rule, activeNode)).toList();
+    PeerNodes source = getPeer(mapping.source());
+    masks.addEdge(source.arrivalNode(), TRUE_NODE, getPeer(mapping.target()).arrivalNode());
+    return mapping.rules().stream().map(rule -> addRule(mapping, rule, source.activeNode())).toList();
   }
 
   /** Adds a rule that applies while {@code switchNode} is set. */
@@ -196,6 +197,7 @@ final class FlowModel {
       entries.add(entry);
       if (!table.table.isCodeTable()) {
         table.readers.add(entry);
+        table.selectorColumns.addAll(codes.getRequiredCodes().keySet());
         if (!select.from().get(index).optional()) {
           leadingIndex = leadingIndex < 0 ? index : leadingIndex;
           condition = masks.intersectConditions(condition, entry.acceptedNode);
@@ -239,9 +241,12 @@ final class FlowModel {
       for (ColumnRef input : hasNetworkScope ? List.<ColumnRef>of() : inputs) {
         joined = masks.intersectConditions(joined, joinedNodes[input.fromIndex()]);
         ColumnId id = RuleInputs.locateColumn(select, input);
-        known =
-            masks.intersectConditions(
-                known, source.tables().get(id.tableIndex()).filledNodes[id.columnIndex()]);
+        TableNodes table = source.tables().get(id.tableIndex());
+        // A key that is made from a primary key stands for the whole row, NULLs too.
+        if (!(output instanceof Expression.MakeKey
+            && table.table.primaryKey().contains(id.columnIndex()))) {
+          known = masks.intersectConditions(known, table.filledNodes[id.columnIndex()]);
+        }
       }
       known = masks.intersectConditions(joined, known);
       masks.addEdge(nodes.gateNode(), known, target.filledNodes[column]);
@@ -374,7 +379,8 @@ final class FlowModel {
                 variant,
                 _ ->
                     Optional.ofNullable(entry.codes.transferCodes(variant.codes, testedCodes))
-                        .map(entry.target::internVariant))
+                        .map(codes -> entry.codes.addCaseResults(codes, entry.target.selectorColumns))
+.map(entry.target::internVariant))
             .ifPresent(target -> linkCell(node, cell.column(), entry, target));
       }
     }

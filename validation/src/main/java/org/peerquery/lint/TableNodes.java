@@ -2,6 +2,8 @@ package org.peerquery.lint;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -47,6 +49,9 @@ final class TableNodes {
 
   final Variant storedVariant;
   final List<FlowModel.Entry> readers = new ArrayList<>();
+
+  /** The columns by whose code a reader selects rows. */
+  final Set<Integer> selectorColumns = new HashSet<>();
 
   /** By filter, a node that is set if a row passes it. The readers share them. */
   final Map<List<Object>, Integer> acceptedNodes = new HashMap<>();

@@ -64,6 +64,9 @@ class ColumnLossTest {
         "INSERT INTO c.letter (title) SELECT content FROM b.field WHERE attribute = 'title'");
     assertThat(followColumn("a", "title").reached()).containsEntry("c", List.of("letter.title"));
     assertThat(followColumn("a", "sender").reached()).containsOnlyKeys("b");
+    graph.loadMapping(
+        "INSERT INTO b.field (attribute, content) SELECT CASE kind WHEN 'x' THEN 'sender' END, sender FROM d.letter");
+    assertThat(followColumn("d", "sender").reached()).containsOnlyKeys("b");
   }
 
   @Test
