@@ -1,10 +1,7 @@
 package org.peerquery.searchbox;
 
-import java.util.Collections;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.peerquery.lint.Meaning;
-import org.peerquery.logic.Words;
+import org.peerquery.logic.Meaning;
 
 /**
  * What a table or column is to a search box, by one word of its name. Each role has some {@link
@@ -32,16 +29,12 @@ enum NameRole {
   private final Set<Meaning> meanings;
 
   NameRole(String words, Meaning... meanings) {
-    this.words = " " + words + " ";
+    this.words = words;
     this.meanings = Set.of(meanings);
   }
 
   boolean matchesName(String name) {
-    return streamWords(name)
-        .anyMatch(
-            word ->
-                words.contains(" " + word + " ")
-                    || !Collections.disjoint(meanings, Meaning.findMeanings(word)));
+    return Meaning.matchesName(name, meanings, words);
   }
 
   static boolean isPersonName(String columnName) {
@@ -50,10 +43,6 @@ enum NameRole {
 
   /** Returns {@code sender} for {@code sender_gnd}, and an empty text without such a word. */
   static String findPersonWord(String name) {
-    return streamWords(name).filter(PERSON::matchesName).findFirst().orElse("");
-  }
-
-  private static Stream<String> streamWords(String name) {
-    return Words.listWords(name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " ")).getLast().stream();
+    return Meaning.streamWords(name).filter(PERSON::matchesName).findFirst().orElse("");
   }
 }

@@ -108,15 +108,17 @@ final class CodeTransfer {
     for (int column = 0; column < outputs.size(); column++) {
       Object code = evaluateCode(outputs.get(column), codes);
       if (code != null) {
-        targetCodes.put(column, code instanceof AnyOf || allTestedCodes.contains(code) ? code : Untested.INSTANCE);
+        targetCodes.put(
+            column,
+            code instanceof AnyOf || allTestedCodes.contains(code) ? code : Untested.INSTANCE);
       }
     }
     return targetCodes;
   }
 
   /**
-   * Adds the results of a {@code CASE} to {@code targetCodes}, for each of {@code columns} whose code
-   * is unknown.
+   * Adds the results of a {@code CASE} to {@code targetCodes}, for each of {@code columns} whose
+   * code is unknown.
    */
   Map<Integer, Object> addCaseResults(Map<Integer, Object> targetCodes, Set<Integer> columns) {
     for (int column : columns) {

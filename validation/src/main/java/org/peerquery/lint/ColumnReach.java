@@ -25,11 +25,15 @@ public final class ColumnReach {
   private static final int MAX_LOSS_COUNT = 8;
 
   /**
+   * The columns of {@code peer} that hold values.
+   *
    * @param memberCount the members other than {@code peer}
    */
   public record Report(long version, String peer, int memberCount, List<Entry> columns) {}
 
   /**
+   * One stored column.
+   *
    * @param reached by member, its {@code table.column}s in which the values can arrive
    * @param lostAt the nearest mappings from a peer with the values to one without
    */

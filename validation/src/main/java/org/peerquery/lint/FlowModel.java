@@ -175,7 +175,9 @@ final class FlowModel {
   List<RuleNodes> addMapping(Mapping mapping) {
     PeerNodes source = getPeer(mapping.source());
     masks.addEdge(source.arrivalNode(), TRUE_NODE, getPeer(mapping.target()).arrivalNode());
-    return mapping.rules().stream().map(rule -> addRule(mapping, rule, source.activeNode())).toList();
+    return mapping.rules().stream()
+        .map(rule -> addRule(mapping, rule, source.activeNode()))
+        .toList();
   }
 
   /** Adds a rule that applies while {@code switchNode} is set. */
@@ -312,7 +314,9 @@ final class FlowModel {
       if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
           && (left.fromIndex() == codeIndex || right.fromIndex() == codeIndex)) {
         ColumnRef other = left.fromIndex() == codeIndex ? right : left;
-        if (!Selects.getTable(select, layout, other.fromIndex()).isCodeTable()) {
+        if (!Selects.getTable(select, layout, other.fromIndex()).isCodeTable()
+            && (other.fromIndex() < codeIndex
+                || !select.from().get(other.fromIndex()).optional())) {
           return other;
         }
       }
@@ -379,8 +383,10 @@ final class FlowModel {
                 variant,
                 _ ->
                     Optional.ofNullable(entry.codes.transferCodes(variant.codes, testedCodes))
-                        .map(codes -> entry.codes.addCaseResults(codes, entry.target.selectorColumns))
-.map(entry.target::internVariant))
+                        .map(
+                            codes ->
+                                entry.codes.addCaseResults(codes, entry.target.selectorColumns))
+                        .map(entry.target::internVariant))
             .ifPresent(target -> linkCell(node, cell.column(), entry, target));
       }
     }

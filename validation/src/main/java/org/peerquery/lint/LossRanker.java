@@ -42,6 +42,8 @@ public final class LossRanker {
   private static final int MAX_EXACT_MEMBER_COUNT = 256;
 
   /**
+   * The ranking of one version.
+   *
    * @param columnCount the stored columns of all members that hold values
    * @param arrivalCount the arrivals in this version
    * @param repairableCount the mappings with a gain, of which {@code mappings} has the first
@@ -55,6 +57,8 @@ public final class LossRanker {
       List<MappingLoss> mappings) {}
 
   /**
+   * What one mapping could regain.
+   *
    * @param gain the arrivals that all its repairs add together
    * @param sourceCount the members whose columns would arrive
    * @param askerCount the members at which they would arrive
@@ -104,6 +108,8 @@ public final class LossRanker {
   }
 
   /**
+   * Takes one thread for seconds in a network of hundreds.
+   *
    * @throws PeerQueryException {@code DEADLINE_EXCEEDED}, rather than an incomplete ranking
    */
   public static Report rankMappings(MappingGraph graph, Deadline deadline) {

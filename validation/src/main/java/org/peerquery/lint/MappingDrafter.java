@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.NameMatcher.Reference;
 import org.peerquery.lint.sample.RowSource;
+import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.ColumnMeanings.Guess;
+import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;

@@ -13,14 +13,12 @@ import org.peerquery.model.ColumnId;
 import org.peerquery.model.Deadline;
 
 class ColumnLossTest {
-  private static final String COPY_LETTERS =
-      "INSERT INTO %s.letter (id, %s) SELECT MAKE_KEY('l', l.id), %2$s FROM %s.letter l";
-
   private final TestGraph graph =
       new TestGraph().addPeers("a b c d", "letter: id, title, sender, kind");
 
   private static String formatCopy(String source, String target, String columns) {
-    return COPY_LETTERS.formatted(target, columns, source);
+    return "INSERT INTO %s.letter (id, %s) SELECT MAKE_KEY('l', l.id), %2$s FROM %s.letter l"
+        .formatted(target, columns, source);
   }
 
   private ColumnReach.Entry followColumn(String peer, String column) {
@@ -51,6 +49,18 @@ class ColumnLossTest {
     graph.setDefault("b", new ColumnId(0, 3), "letter");
     assertThat(followColumn("a", "sender").reached()).containsOnlyKeys("b", "d");
     assertThatThrownBy(() -> followColumn("nobody", "title")).hasMessageContaining("'nobody'");
+  }
+
+  @Test
+  void keyFromAPrimaryKeyLinksRowsThatArriveWithoutOne() {
+    graph.addPeers("c", "letter: id, title", "party: letter_id letter, name");
+    graph.loadMapping("INSERT INTO b.letter (title, sender) SELECT title, sender FROM a.letter");
+    graph.loadMapping(
+        formatCopy("b", "c", "title")
+            + ";INSERT INTO c.party (letter_id, name) SELECT MAKE_KEY('l', id), sender FROM b.letter");
+    graph.loadMapping(
+        "INSERT INTO d.letter (title) SELECT l.title FROM c.letter l JOIN c.party p ON p.letter_id = l.id");
+    assertThat(followColumn("a", "title").reached()).containsOnlyKeys("b", "c", "d");
   }
 
   @Test

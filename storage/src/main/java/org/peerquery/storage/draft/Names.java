@@ -3,10 +3,12 @@ package org.peerquery.storage.draft;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Meaning;
 
 /** What the name of a table or column suggests. Only drafts use this, never an answer. */
 final class Names {
@@ -17,12 +19,7 @@ final class Names {
       compileWords("gnd|viaf|isil|isni|orcid|wikidata|geonames|isbn|issn|doi|iso\\d*");
   private static final Pattern CODE_LIST =
       compileWords(
-          "types?|roles?|kinds?|terms?|enum\\w*|codes?|status|propert(y|ies)|vocabular(y|ies)|class|genres?|languages?|levels?|formats?|categor(y|ies)|relators?");
-  private static final Pattern INDEPENDENT_ENTITY =
-      compileWords(
-          "persons?|people|agents?|actors?|authors?|users?|places?|repositor(y|ies)|institutions?|archives?|branch(es)?|collections?|fonds|box(es)?|series");
-  private static final Pattern TITLE = compileWords("title|titel|titre|subject|betreff");
-  private static final Pattern LANGUAGE = compileWords("lang(uage)?|culture|locale");
+          "terms?|enum\\w*|codes?|status|propert(y|ies)|vocabular(y|ies)|class|formats?|categor(y|ies)");
   private static final Pattern SHOWN_FLAG =
       compileWords("public|publish(ed)?|visible|approved|active");
   private static final Pattern HIDDEN_FLAG =
@@ -54,20 +51,24 @@ final class Names {
   }
 
   static boolean isCodeList(String table) {
-    return CODE_LIST.matcher(normalizeName(table)).find();
+    return Meaning.matchesName(table, Set.of(Meaning.KIND, Meaning.ROLE, Meaning.LANGUAGE), "")
+        || CODE_LIST.matcher(normalizeName(table)).find();
   }
 
   /** Such a row is referenced by records, and is not the record that they are part of. */
   static boolean isIndependentEntity(String table) {
-    return INDEPENDENT_ENTITY.matcher(normalizeName(table)).find();
+    return Meaning.matchesName(
+        table,
+        Set.of(Meaning.PERSON, Meaning.CREATOR, Meaning.PLACE, Meaning.HOLDER, Meaning.COLLECTION),
+        "user users repositories box boxes series");
   }
 
   static boolean isTitle(String column) {
-    return TITLE.matcher(normalizeName(column)).find() && !column.endsWith("_id");
+    return Meaning.matchesName(column, Set.of(Meaning.TITLE), "subject") && !column.endsWith("_id");
   }
 
   static boolean isLanguage(String column) {
-    return LANGUAGE.matcher(normalizeName(column)).find();
+    return Meaning.matchesName(column, Set.of(Meaning.LANGUAGE), "culture locale");
   }
 
   static boolean isRowNumber(String column) {

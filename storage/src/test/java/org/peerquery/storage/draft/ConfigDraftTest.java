@@ -210,13 +210,13 @@ class ConfigDraftTest {
   void onlyProposesRecordsThatCouldMergeLetters() throws Exception {
     writeDraft(
         """
-        CREATE TABLE correspondent (id INTEGER PRIMARY KEY, name TEXT);
-        CREATE TABLE letter (id INTEGER PRIMARY KEY, correspondent_id INTEGER REFERENCES correspondent);
+        CREATE TABLE dossier (id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, dossier_id INTEGER REFERENCES dossier);
         CREATE TABLE volume (id INTEGER PRIMARY KEY);
         CREATE TABLE entry (volume_id INTEGER REFERENCES volume, number INTEGER, PRIMARY KEY (volume_id, number));
         """);
     assertThat(listRecordColumns(openCatalog(directory, draft))).isEmpty();
-    assertThat(draft).contains("# letter: correspondent_id", "# entry: volume_id");
+    assertThat(draft).contains("# letter: dossier_id", "# entry: volume_id");
   }
 
   @Test

@@ -1,11 +1,12 @@
-package org.peerquery.lint;
+package org.peerquery.logic;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.peerquery.logic.Words;
+import java.util.stream.Stream;
 
 /** What a word in the name of a table or column can mean, in several languages. */
 public enum Meaning {
@@ -63,6 +64,21 @@ public enum Meaning {
 
   Meaning(String words) {
     this.words = words;
+  }
+
+  /**
+   * Returns whether a word of {@code name} has one of {@code meanings}, or is among the
+   * space-separated {@code extraWords}, which have that meaning only for the caller.
+   */
+  public static boolean matchesName(String name, Set<Meaning> meanings, String extraWords) {
+    List<String> extras = List.of(extraWords.split(" ", -1));
+    return streamWords(name)
+        .anyMatch(
+            word -> extras.contains(word) || !Collections.disjoint(meanings, findMeanings(word)));
+  }
+
+  public static Stream<String> streamWords(String name) {
+    return Words.listWords(name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " ")).getLast().stream();
   }
 
   /** Returns the meanings of one word, which may be a plural or a compound. */
