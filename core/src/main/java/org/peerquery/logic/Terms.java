@@ -14,6 +14,11 @@ public final class Terms {
 
   /** The result stays charged to the thread's {@link EvaluationMeter}. */
   public static @Nullable Object evaluateTerm(Term term, @Nullable Object[] bindings) {
+    return evaluateTerm(term, bindings, null);
+  }
+
+  public static @Nullable Object evaluateTerm(
+      Term term, @Nullable Object[] bindings, @Nullable CallCache cache) {
     // Code from the C1 compiler runs a pattern switch and a growing list several times slower.
     if (term instanceof Term.Variable variable) {
       return bindings[variable.index()];
@@ -24,43 +29,56 @@ public final class Terms {
     EvaluationMeter meter = EvaluationMeter.getCurrent();
     if (!meter.isBound()) {
       return meter.<@Nullable Object, RuntimeException>callMetered(
-          () -> evaluateTerm(term, bindings));
+          () -> evaluateTerm(term, bindings, cache));
     }
     long heldBytes = meter.getHeldBytes();
     Object[] arguments = new Object[call.getArgumentCount()];
     for (int index = 0; index < arguments.length; index++) {
-      Object value = evaluateTerm(call.getArgument(index), bindings);
+      Object value = evaluateTerm(call.getArgument(index), bindings, cache);
       if (value == null) {
         meter.setHeldBytes(heldBytes);
         return null;
       }
       arguments[index] = value;
     }
-    Object result = Functions.applyFunction(call.function(), Arrays.asList(arguments));
+    Object result =
+        cache == null
+            ? Functions.applyFunction(call.function(), Arrays.asList(arguments))
+            : cache.applyFunction(call.function(), arguments);
     meter.holdResult(heldBytes, result);
     return result;
   }
 
   public static @Nullable Object evaluateOutput(Output output, @Nullable Object[] bindings) {
+    return evaluateOutput(output, bindings, null);
+  }
+
+  public static @Nullable Object evaluateOutput(
+      Output output, @Nullable Object[] bindings, @Nullable CallCache cache) {
     for (int guardIndex = 0; guardIndex < output.guards().size(); guardIndex++) {
       Constraint guard = output.guards().get(guardIndex);
-      if (!testConstraint(guard, bindings)) {
+      if (!testConstraint(guard, bindings, cache)) {
         return null;
       }
     }
-    return evaluateTerm(output.term(), bindings);
+    return evaluateTerm(output.term(), bindings, cache);
   }
 
   public static boolean testConstraint(Constraint constraint, @Nullable Object[] bindings) {
+    return testConstraint(constraint, bindings, null);
+  }
+
+  public static boolean testConstraint(
+      Constraint constraint, @Nullable Object[] bindings, @Nullable CallCache cache) {
     EvaluationMeter meter = EvaluationMeter.getCurrent();
     long heldBytes = meter.getHeldBytes();
     boolean holds =
         switch (constraint) {
           case Constraint.Member member ->
-              member.domain().contains(evaluateTerm(member.term(), bindings));
+              member.domain().contains(evaluateTerm(member.term(), bindings, cache));
           case Constraint.Equal equal -> {
-            Object left = evaluateTerm(equal.left(), bindings);
-            yield left != null && left.equals(evaluateTerm(equal.right(), bindings));
+            Object left = evaluateTerm(equal.left(), bindings, cache);
+            yield left != null && left.equals(evaluateTerm(equal.right(), bindings, cache));
           }
         };
     meter.setHeldBytes(heldBytes);

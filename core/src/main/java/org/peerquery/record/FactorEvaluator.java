@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.CallCache;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
@@ -13,6 +14,7 @@ import org.peerquery.model.Row;
 /** Runs the {@link FactorCode} of factors on the records of one set. Used by one thread. */
 final class FactorEvaluator {
   private final RecordSet records;
+  private final CallCache calls;
   private final Runnable workListener;
   private @Nullable Object[] bindings = new Object[16];
   private @Nullable Object[] slots = new Object[8];
@@ -24,8 +26,9 @@ final class FactorEvaluator {
   private boolean stopsAtFirstMatch;
   private final List<@Nullable Object[]> tuples = new ArrayList<>();
 
-  FactorEvaluator(RecordSet records, Runnable workListener) {
+  FactorEvaluator(RecordSet records, CallCache calls, Runnable workListener) {
     this.records = records;
+    this.calls = calls;
     this.workListener = workListener;
   }
 
@@ -76,10 +79,10 @@ final class FactorEvaluator {
         case FactorCode.NOT_NULL -> continues = bindings[first] != null;
         case FactorCode.MEMBER -> continues = ((Domain) operands[second]).contains(bindings[first]);
         case FactorCode.TEST ->
-            continues = Terms.testConstraint((Constraint) operands[first], bindings);
+            continues = Terms.testConstraint((Constraint) operands[first], bindings, calls);
         case FactorCode.COPY -> slots[first] = bindings[second];
         case FactorCode.COMPUTE ->
-            slots[first] = Terms.evaluateOutput((Output) operands[second], bindings);
+            slots[first] = Terms.evaluateOutput((Output) operands[second], bindings, calls);
         case FactorCode.JUMP -> next = first;
         case FactorCode.GROUP -> {
           continues = !runAlternatives(next, first, row);

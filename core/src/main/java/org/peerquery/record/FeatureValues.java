@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.CallCache;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
@@ -29,6 +30,7 @@ final class FeatureValues {
   private final List<RecordFeature> features;
   private final BitSet strictColumns;
   private final List<Selection.Filter> filters;
+  private final CallCache calls = new CallCache();
   private final FactorEvaluator evaluator;
   private final Runnable workListener;
   private final boolean[] hasCells;
@@ -57,7 +59,7 @@ final class FeatureValues {
     this.strictColumns = strictColumns;
     this.filters = filters;
     this.workListener = workListener;
-    evaluator = new FactorEvaluator(records, workListener);
+    evaluator = new FactorEvaluator(records, calls, workListener);
     slotTuples = new Object[features.size()][][];
     cellTuples = new Object[features.size()][][];
     signatures = new long[features.size()];
@@ -119,15 +121,24 @@ final class FeatureValues {
   }
 
   /**
-   * Returns the first value in the order of {@code key} that {@code sortFeatures} give its column.
+   * Returns a value that, in the order of {@code key}, follows none which {@code sortFeatures} give
+   * its column. It skips the guards, which take most of the time and can only make a value NULL.
    */
   @Nullable Object findFirstValue(int[] sortFeatures, SortKey key) {
     Object first = null;
     for (int feature : sortFeatures) {
-      int cellIndex = features.get(feature).findCellIndex(key.column());
-      for (@Nullable Object[] tuple : getTuples(feature)) {
-        if (RowOrder.compareCells(tuple[cellIndex], first, key.descending()) < 0) {
-          first = tuple[cellIndex];
+      workListener.run();
+      RecordFeature sorted = features.get(feature);
+      RecordFeature.Cell cell = sorted.cells().get(sorted.findCellIndex(key.column()));
+      for (@Nullable Object[] slots : getSlotTuples(feature)) {
+        @Nullable Object[] arguments = listArguments(cell, slots);
+        Object value =
+            arguments == null
+                ? null
+                : Terms.evaluateTerm(cell.conversion().term(), arguments, calls);
+        if (RowOrder.compareCells(value, first, key.descending()) < 0
+            && acceptsCell(key.column(), value)) {
+          first = value;
         }
       }
     }
@@ -201,10 +212,17 @@ final class FeatureValues {
     return tuple;
   }
 
-  private static @Nullable Object convertSlots(RecordFeature.Cell cell, @Nullable Object[] slots) {
+  private @Nullable Object convertSlots(RecordFeature.Cell cell, @Nullable Object[] slots) {
     if (cell.slots().length == 1 && cell.conversion().getCopiedVariable() != Output.COMPUTED) {
       return slots[cell.slots()[0]];
     }
+    @Nullable Object[] arguments = listArguments(cell, slots);
+    return arguments == null ? null : Terms.evaluateOutput(cell.conversion(), arguments, calls);
+  }
+
+  /** Returns null if one is NULL. */
+  private static @Nullable Object @Nullable [] listArguments(
+      RecordFeature.Cell cell, @Nullable Object[] slots) {
     @Nullable Object[] arguments = new Object[cell.slots().length];
     for (int index = 0; index < arguments.length; index++) {
       arguments[index] = slots[cell.slots()[index]];
@@ -212,7 +230,7 @@ final class FeatureValues {
         return null;
       }
     }
-    return Terms.evaluateOutput(cell.conversion(), arguments);
+    return arguments;
   }
 
   private boolean acceptsCell(int column, @Nullable Object value) {

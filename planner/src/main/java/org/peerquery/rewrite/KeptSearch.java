@@ -31,7 +31,7 @@ import org.peerquery.rewrite.term.WorkMeter;
  * first needs that, and the plan for another graph version starts from it. Thread-safe once its
  * plan is published.
  */
-final class KeptSearch {
+final class KeptSearch implements LazySubquery.Screen {
   /** Bounds a step that is taken on demand, and whose result all later queries share. */
   private static final long STEP_TIMEOUT_MILLIS = 5_000;
 
@@ -118,7 +118,7 @@ final class KeptSearch {
   /** {@code goals} are those of {@link SubqueryBuilder#addKeptGoals}, or null to defer that. */
   PeerSubquery addSubquery(
       int peerIndex, MappingPath witnessPath, SubqueryBuilder.@Nullable StoredGoals goals) {
-    return addSubquery(peerIndex, witnessPath, new LazySubquery(this, peerIndex, goals));
+    return addSubquery(peerIndex, witnessPath, new LazySubquery(this, this, peerIndex, goals));
   }
 
   private PeerSubquery addSubquery(int peerIndex, MappingPath witnessPath, LazySubquery body) {
@@ -131,7 +131,7 @@ final class KeptSearch {
   /** Returns a subquery whose {@code goals} do not follow from the trace alone. */
   PeerSubquery createUnscreenedSubquery(int peerIndex, SubqueryBuilder.StoredGoals goals) {
     return new PeerSubquery(
-        getPeerName(peerIndex), new LazySubquery(this, peerIndex, goals), goals.paths());
+        getPeerName(peerIndex), new LazySubquery(this, this, peerIndex, goals), goals.paths());
   }
 
   /**
@@ -171,10 +171,8 @@ final class KeptSearch {
   private static List<@Nullable Transition> listStoredTransitions(
       CompiledGraph graph, int peerIndex) {
     List<@Nullable Transition> transitions = new ArrayList<>();
-    for (CompiledGraph.Edge edge : graph.getOutgoingEdges(peerIndex)) {
-      if (edge.kind() == CompiledGraph.Kind.STORED_ONLY) {
-        transitions.add(edge.transition());
-      }
+    for (CompiledGraph.Edge edge : graph.getStoredOnlyEdges(peerIndex)) {
+      transitions.add(edge.transition());
     }
     return transitions;
   }
@@ -234,10 +232,8 @@ final class KeptSearch {
     return columnCount;
   }
 
-  /**
-   * Returns true only if {@code test} shows that no stored row of a peer passes {@code filters}.
-   */
-  boolean excludesFilters(
+  @Override
+  public boolean excludesFilters(
       int peerIndex, List<Selection.Filter> filters, OutputSources.SourceTest test) {
     for (Selection.Filter filter :
         subqueries[peerIndex] == null ? List.<Selection.Filter>of() : filters) {

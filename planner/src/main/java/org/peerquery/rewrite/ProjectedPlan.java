@@ -1,37 +1,29 @@
 package org.peerquery.rewrite;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
-import org.peerquery.model.MappingPath;
-import org.peerquery.record.RecordBody;
-import org.peerquery.record.RecordPlan;
 
 /**
  * Makes the plan of a root goal without a search. The plan of its strict columns alone, the <i>core
  * plan</i>, has the same members, and screens them. The few that may match get their goals from the
  * search of a wider goal. Thread-safe.
  */
-final class ProjectedPlan {
+final class ProjectedPlan implements LazySubquery.Screen {
   /** The filters of a request, and those of them that the core plan has the columns for. */
   private record Filters(List<Selection.Filter> own, List<Selection.Filter> core) {}
 
-  private final KeptSearch search;
   private final List<Integer> coreColumns;
   private final KeptSearch coreSearch;
 
   /** All members are screened with one list. */
   private volatile Filters lastFilters = new Filters(List.of(), List.of());
 
-  private ProjectedPlan(KeptSearch search, KeptSearch coreSearch, List<Integer> coreColumns) {
+  private ProjectedPlan(KeptSearch coreSearch, List<Integer> coreColumns) {
     this.coreSearch = coreSearch;
-    this.search = search;
     this.coreColumns = coreColumns;
   }
 
@@ -41,13 +33,13 @@ final class ProjectedPlan {
    */
   static GoalPlanner.Result createPlan(
       KeptSearch search, GoalPlanner.Result core, List<Integer> coreColumns) {
-    ProjectedPlan plan =
-        new ProjectedPlan(search, Objects.requireNonNull(core.search()), coreColumns);
+    ProjectedPlan plan = new ProjectedPlan(Objects.requireNonNull(core.search()), coreColumns);
     List<PeerSubquery> subqueries = new ArrayList<>(core.plan().subqueries().size());
     for (PeerSubquery subquery : core.plan().subqueries()) {
-      Member member = plan.new Member(search.getTrace().getGraph().getPeerIndex(subquery.peer()));
+      int peerIndex = search.getTrace().getGraph().getPeerIndex(subquery.peer());
+      LazySubquery body = new LazySubquery(search, plan, peerIndex, null);
       subqueries.add(
-          new PeerSubquery(subquery.peer(), member, member.getPaths(), subquery.getWitnessPath()));
+          new PeerSubquery(subquery.peer(), body, body.getPaths(), subquery.getWitnessPath()));
     }
     return new GoalPlanner.Result(
         new GoalPlan(
@@ -82,60 +74,10 @@ final class ProjectedPlan {
     return known.core();
   }
 
-  /** The subquery of one member, which is created when the core plan first fails to exclude it. */
-  private final class Member implements RecordBody {
-    private final int peerIndex;
-    private volatile @Nullable LazySubquery body;
-
-    Member(int peerIndex) {
-      this.peerIndex = peerIndex;
-    }
-
-    private synchronized LazySubquery getBody() {
-      LazySubquery known = body;
-      if (known == null) {
-        known = new LazySubquery(search, peerIndex, null);
-        body = known;
-      }
-      return known;
-    }
-
-    List<MappingPath> getPaths() {
-      return new AbstractList<>() {
-        @Override
-        public MappingPath get(int index) {
-          return getBody().getPaths().get(index);
-        }
-
-        @Override
-        public int size() {
-          return getBody().getPaths().size();
-        }
-      };
-    }
-
-    @Override
-    public EncodedSubquery getEncoding() {
-      return getBody().getEncoding();
-    }
-
-    @Override
-    public boolean isAssembled() {
-      LazySubquery known = body;
-      return known != null && known.isAssembled();
-    }
-
-    @Override
-    public @Nullable RecordPlan findRecordPlan() {
-      return getBody().findRecordPlan();
-    }
-
-    @Override
-    public boolean excludesFilters(
-        long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
-      // The core plan's goals take no part, since no answer would report a limit that they meet.
-      return fingerprint == search.getTrace().getGraph().getPeer(peerIndex).getLayoutFingerprint()
-          && coreSearch.excludesFilters(peerIndex, listCoreFilters(filters), test);
-    }
+  /** Only the core plan's sources take part, since no answer would report a limit of its goals. */
+  @Override
+  public boolean excludesFilters(
+      int peerIndex, List<Selection.Filter> filters, OutputSources.SourceTest test) {
+    return coreSearch.excludesFilters(peerIndex, listCoreFilters(filters), test);
   }
 }

@@ -45,7 +45,7 @@ final class ResultCollector {
 
   private final @Nullable RecordCounter counter;
 
-  /** The rows of a record fetch, in place of {@code unorderedRows}. */
+  /** The rows of a record fetch or of cached records, in place of {@code unorderedRows}. */
   private final @Nullable IndexedSet<Row> fetchedRows;
 
   private final int locatorColumnCount;
@@ -53,8 +53,9 @@ final class ResultCollector {
   private long bytes;
   private boolean mayCompact = true;
 
+  /** Creates a collector whose result stays in this process, and so is not encoded. */
   ResultCollector(Selection selection, int goalCount, long memoryLimit, WorkBudget budget) {
-    this(selection, goalCount, 0, memoryLimit, budget);
+    this(selection, goalCount, 0, /* encodesRows= */ false, memoryLimit, budget);
   }
 
   ResultCollector(
@@ -63,9 +64,19 @@ final class ResultCollector {
       int locatorColumnCount,
       long memoryLimit,
       WorkBudget budget) {
+    this(selection, goalCount, locatorColumnCount, locatorColumnCount == 0, memoryLimit, budget);
+  }
+
+  private ResultCollector(
+      Selection selection,
+      int goalCount,
+      int locatorColumnCount,
+      boolean encodesRows,
+      long memoryLimit,
+      WorkBudget budget) {
     this.locatorColumnCount = locatorColumnCount;
     this.fetchedRows =
-        locatorColumnCount > 0 && selection.page() == null && selection.count() == null
+        !encodesRows && selection.page() == null && selection.count() == null
             ? new IndexedSet<>()
             : null;
     this.pageCapacity =
