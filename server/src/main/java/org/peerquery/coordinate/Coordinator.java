@@ -42,7 +42,9 @@ final class Coordinator implements AutoCloseable {
   /** A query that may not be declined shows for this long that no other coordinator has room. */
   private static final long NEEDED_MILLIS = 2_000;
 
-  private final String name;
+  private static final String RAMP_UP_STATE = "has just started and is busy";
+
+private final String name;
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
@@ -57,6 +59,7 @@ final class Coordinator implements AutoCloseable {
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;
   private volatile boolean isDraining;
+ private volatile boolean hasAnswered;
   private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
   Coordinator(
@@ -114,15 +117,17 @@ final class Coordinator implements AutoCloseable {
     if (isDraining) {
       return createFailure(ErrorCode.UNAVAILABLE, "is stopping");
     }
-    if (isStarting()) {
+    WarmUp started = warmUp;
+    // A stand-in has no warm-up, and gets a query that it may decline only once it is warm.
+    boolean isCold = started == null ? !hasAnswered : !started.getFirstRun().isDone();
+    if (isCold || (started != null && started.isRampingUp() && !admission.isNearlyIdle())) {
       if (!mayDecline) {
         neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
       } else if (neededUntil.isExpired()) {
-        WarmUp started = warmUp;
         if (started != null) {
           started.offerDeclinedQuery(call);
         }
-        return createFailure(ErrorCode.UNAVAILABLE, "is starting");
+        return createFailure(ErrorCode.UNAVAILABLE, isCold ? "is starting" : RAMP_UP_STATE);
       }
     }
     if (activeCount.get() >= MAX_ACTIVE_COUNT) {
@@ -295,16 +300,14 @@ final class Coordinator implements AutoCloseable {
               .getCoverage()
               .getUnreachedReasonsList()
               .contains(UnreachedReason.OVERLOADED.getWireName()));
-      return reply;
+      hasAnswered = true;
+return reply;
     }
   }
 
-  /** After its warm-up, a coordinator at first takes a query only when it has served the others. */
-  private boolean isStarting() {
-    WarmUp started = warmUp;
-    return started == null
-        || !started.getFirstRun().isDone()
-        || (started.isRampingUp() && !admission.isNearlyIdle());
+  /** Returns whether {@code failure} is from a coordinator that is warm, but takes few queries yet. */
+  static boolean isRampUpFailure(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains(RAMP_UP_STATE);
   }
 
   /** Creates the pipeline on a worker, because loading its classes would stall an event loop. */

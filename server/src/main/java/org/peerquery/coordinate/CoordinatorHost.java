@@ -21,12 +21,15 @@ import org.peerquery.transport.Transport;
  * use. Thread-safe.
  */
 final class CoordinatorHost implements AutoCloseable {
-  private final Transport transport;
+  private static final long STAND_IN_IDLE_MILLIS = 30_000;
+
+private final Transport transport;
   private final AddressBook addressBook;
   private final CoordinatorRanking ranking;
   private final Supplier<Coordinator> coordinatorFactory;
   private final CoordinatorOutage outage;
   private @Nullable Coordinator coordinator;
+ private volatile Deadline standInUse = Deadline.afterMillis(0);
 
   CoordinatorHost(
       Transport transport,
@@ -74,13 +77,16 @@ final class CoordinatorHost implements AutoCloseable {
                     .build());
   }
 
-  /** A query for a stand-in never has the option to decline. */
+  /** A stand-in takes a query that it may decline only while it is still in use. */
   private ForwardedQuery checkRole(ForwardedQuery query) {
-    if (!ranking.getCoordinators().contains(transport.getLocalName())
-        && (query.mayDecline() || !mayStandIn())) {
+    if (ranking.getCoordinators().contains(transport.getLocalName())) {
+      return query;
+    }
+    if (query.mayDecline() ? !isStandingIn() : !mayStandIn()) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
     }
+    standInUse = Deadline.afterMillis(STAND_IN_IDLE_MILLIS);
     return query;
   }
 
@@ -97,7 +103,11 @@ final class CoordinatorHost implements AutoCloseable {
     }
   }
 
-  boolean mayStandIn() {
+  boolean isStandingIn() {
+ return !standInUse.isExpired();
+}
+
+boolean mayStandIn() {
     Member local = addressBook.findMember(transport.getLocalName());
     return StandIns.isSmallNetwork(addressBook)
         || (local != null && local.hasRole(Role.VOTER) && outage.confirmOutage());

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,7 @@ import org.peerquery.wire.Messages;
  *
  * <p>A query only reads, so it can be sent again whatever became of an attempt. It goes to one
  * coordinator after another while they are down or starting, and to a second one if the first is
- * busy or cannot confirm the version. Those that were starting are then asked without the option to
- * decline. If no coordinator is alive, it goes to one of the {@link StandIns}. Failing that, it
+ * busy or cannot confirm the version. If all were starting, it goes to one that has finished its warm-up, or to a stand-in that is still warm, and only then to a cold one, without the option to decline. If no coordinator is alive, it goes to one of the {@link StandIns}. Failing that, it
  * runs at this peer in a small network, and in a large one waits for a coordinator to return.
  *
  * <p>An attempt that ends without a reply may have ended its process, so those are limited.
@@ -119,6 +119,8 @@ final class QueryForwarder implements AutoCloseable {
     private boolean hasLostAttempt;
     private int standInCount;
     private @Nullable Deadline outageWait;
+ private @Nullable String rampingName;
+ private boolean hasTriedWarmStandIn;
 
     Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
       this.call = call;
@@ -130,11 +132,8 @@ final class QueryForwarder implements AutoCloseable {
       String untried =
           ranking.chooseCoordinator(
               call.body().sql(), name -> !triedNames.contains(name) && isAlive(name));
-      String chosen =
-          untried != null
-              ? untried
-              : ranking.chooseCoordinator(
-                  call.body().sql(), name -> !failedNames.contains(name) && isAlive(name));
+      String declining = untried != null ? untried : chooseWarmStandIn();
+      String chosen = declining != null ? declining : chooseTriedCoordinator();
       if (chosen == null && wasRefusedRecently()) {
         response.completeExceptionally(
             new PeerQueryException(
@@ -150,7 +149,7 @@ final class QueryForwarder implements AutoCloseable {
       ForwardedQuery query =
           new ForwardedQuery(
               call,
-              untried != null && !wasDeclined && ranking.getCoordinators().size() > 1,
+              declining != null && !wasDeclined && ranking.getCoordinators().size() > 1,
               names.getId());
       triedNames.add(target);
       long startNanos = System.nanoTime();
@@ -176,7 +175,10 @@ final class QueryForwarder implements AutoCloseable {
                         && !deadline.isCancelled()) {
                       ranking.recordDelay(target, FAILURE_DELAY_NANOS, 0);
                     }
-                    if (failure == null) {
+                    if (failure != null && Coordinator.isRampUpFailure(failure)) {
+ rampingName = target;
+}
+if (failure == null) {
                       response.complete(written);
                     } else if ((chosen != null
                             ? recordFailure(
@@ -189,6 +191,23 @@ final class QueryForwarder implements AutoCloseable {
                       failUnlessDeparted(target, failure);
                     }
                   });
+    }
+
+    private @Nullable String chooseTriedCoordinator() {
+      Predicate<String> isEligible = name -> !failedNames.contains(name) && isAlive(name);
+      return rampingName != null && isEligible.test(rampingName)
+          ? rampingName
+          : ranking.chooseCoordinator(call.body().sql(), isEligible);
+    }
+
+    /** Returns the member that would have stood in, once, if the only choice is a cold coordinator. */
+    private @Nullable String chooseWarmStandIn() {
+      if (hasTriedWarmStandIn || wasDeclined || hasLostAttempt || rampingName != null || chooseTriedCoordinator() == null) {
+        return null;
+      }
+      hasTriedWarmStandIn = true;
+      String standIn = StandIns.chooseStandIn(addressBook, this::isAlive);
+      return transport.getLocalName().equals(standIn) && !host.isStandingIn() ? null : standIn;
     }
 
     private CompletableFuture<QueryReply> coordinateLocally(

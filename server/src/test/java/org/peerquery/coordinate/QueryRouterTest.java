@@ -380,9 +380,7 @@ final class QueryRouterTest {
 
   @Test
   void startingCoordinatorIsUsedOnlyIfNoOtherIsReady() throws Exception {
-    Node starting = startNode("aachen");
-    starting.graphs.latestGraph = null;
-    starting.publishAsCoordinator();
+    Node starting = startColdCoordinator("aachen");
     Node ready = startNode("jena");
     ready.publishAsCoordinator();
     ready.waitUntilWarm();
@@ -392,6 +390,33 @@ final class QueryRouterTest {
     requestAnswer(BODY);
     assertThat(starting.deadlines).hasSize(1);
     assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  void warmStandInServesWhileANewCoordinatorStarts() throws Exception {
+    Node standIn = startNode("ulm");
+    startCoordinators().forEach(Node::stopNode);
+    requestAnswer(BODY);
+    Node starting = startColdCoordinator("kassel");
+    requestAnswer(BODY);
+    assertThat(standIn.deadlines).hasSize(2);
+    assertThat(starting.deadlines).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aachen, jena", "jena, aachen"})
+  void busyCoordinatorAfterItsWarmUpIsPreferredToAColdOne(String warmName, String coldName) {
+    Node cold = startColdCoordinator(coldName);
+    Node warm = startNode(warmName);
+    warm.publishAsCoordinator();
+    warm.waitUntilWarm();
+    warm.repliesOnlyOnCancel = true;
+    for (int count = 1; count <= 12; count++) {
+      var _ = submitBody(BODY);
+      int sentCount = count;
+      waitUntil("the query runs", () -> warm.deadlines.size() + cold.deadlines.size() == sentCount);
+    }
+    assertThat(cold.deadlines).isEmpty();
   }
 
   @Test
@@ -526,7 +551,7 @@ final class QueryRouterTest {
     assertThat(asker.deadlines).isEmpty();
   }
 
-  /** Returns two warm coordinators, the asker's preferred one first. */
+  
   private void addLargeNetwork() {
     for (int index = 0; index < 64; index++) {
       addressBook.putMember(
@@ -539,7 +564,8 @@ final class QueryRouterTest {
     }
   }
 
-  private List<Node> startCoordinators() {
+  /** Returns two warm coordinators, the asker's preferred one first. */
+private List<Node> startCoordinators() {
     for (String name : List.of("aachen", "jena")) {
       Node node = startNode(name);
       node.publishAsCoordinator();
@@ -549,6 +575,13 @@ final class QueryRouterTest {
         .updateMembers(addressBook).stream()
             .map(name -> Objects.requireNonNull(nodes.get(name)))
             .toList();
+  }
+
+  private Node startColdCoordinator(String name) {
+    Node node = startNode(name);
+    node.graphs.latestGraph = null;
+    node.publishAsCoordinator();
+    return node;
   }
 
   private Node startNode(String name) {
