@@ -30,8 +30,8 @@ import org.peerquery.wire.Messages;
 final class QueryForwarder implements AutoCloseable {
   private static final int MAX_REMOTE_STAND_IN_COUNT = 2;
 
-  /** A pause of the coordinators, as for garbage collection, makes them all look dead. */
-  private static final long MAX_OUTAGE_WAIT_MILLIS = 3_000;
+  /** Outlasts a pause of all coordinators, and the confirmation of a {@link CoordinatorOutage}. */
+  private static final long MAX_OUTAGE_WAIT_MILLIS = 8_000;
 
   private static final long OUTAGE_POLL_MILLIS = 50;
   private static final long STAND_IN_RETRY_MILLIS = 500;

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -341,7 +342,7 @@ final class QueryRouterTest {
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
     startCoordinators().forEach(Node::stopNode);
     addLargeNetwork();
-    assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
+ assertFailure(submitBody(BODY.replace("60000", "4000")), ErrorCode.UNAVAILABLE);
     Node replacement = startNode("kassel");
     replacement.publishAsCoordinator();
     replacement.waitUntilWarm();
@@ -376,6 +377,16 @@ final class QueryRouterTest {
         () -> submitBody(BODY).handle((_, failure) -> failure == null).join());
     assertThat(voter.deadlines).hasSize(1);
     assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the voter first probes the coordinators for 4 s")
+  void queryWithAShortTimeoutSurvivesTheLossOfAllCoordinators() throws Exception {
+    Node voter = startNode("ulm");
+    addressBook.putMember(voter.member.replaceRoles(Set.of(Role.VOTER), Set.of()));
+    startCoordinators().forEach(Node::stopNode);
+    addLargeNetwork();
+    assertThat(requestAnswer(BODY.replace("60000", "1000")).path("rows")).hasSize(2);
   }
 
   @Test

@@ -53,6 +53,7 @@ final class ClientShares {
   private final Map<String, Share> sharesByClient = new HashMap<>();
   private long sweepNanos;
   private int totalDemand;
+ private int busyClientCount;
 
   /** The mean logarithm of the queries' costs. A few slow ones would dominate a plain mean. */
   private double usualLogCost;
@@ -75,9 +76,17 @@ final class ClientShares {
     }
     Share share =
         sharesByClient.computeIfAbsent(Askers.formatAsker(asker, clientId), _ -> new Share());
-    share.queryCount++;
+    busyClientCount += share.queryCount++ == 0 ? 1 : 0;
     totalDemand++;
     return share;
+  }
+
+  /**
+   * Returns how many large queries may run: one for each client with a query in progress. The
+   * collector's pauses for their rows delay everyone, even on idle cores. A sole client has no limit.
+   */
+  synchronized int getLargeQueryLimit() {
+    return sharesByClient.size() > 1 ? busyClientCount : Integer.MAX_VALUE;
   }
 
   /** The state of one client, which the lock of its {@link ClientShares} guards. */
@@ -153,8 +162,8 @@ final class ClientShares {
 
     void removeQuery() {
       synchronized (ClientShares.this) {
-        queryCount--;
-        totalDemand--;
+        busyClientCount -= --queryCount == 0 ? 1 : 0;
+ totalDemand--;
         endNanos = nanoClock.getAsLong();
       }
     }
