@@ -44,7 +44,7 @@ final class Coordinator implements AutoCloseable {
 
   private static final String RAMP_UP_STATE = "has just started and is busy";
 
-private final String name;
+  private final String name;
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
@@ -59,7 +59,7 @@ private final String name;
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;
   private volatile boolean isDraining;
- private volatile boolean hasAnswered;
+  private volatile boolean hasAnswered;
   private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
   Coordinator(
@@ -301,11 +301,13 @@ private final String name;
               .getUnreachedReasonsList()
               .contains(UnreachedReason.OVERLOADED.getWireName()));
       hasAnswered = true;
-return reply;
+      return reply;
     }
   }
 
-  /** Returns whether {@code failure} is from a coordinator that is warm, but takes few queries yet. */
+  /**
+   * Returns whether {@code failure} is from a coordinator that is warm, but takes few queries yet.
+   */
   static boolean isRampUpFailure(Throwable failure) {
     return String.valueOf(failure.getMessage()).contains(RAMP_UP_STATE);
   }

@@ -23,13 +23,13 @@ import org.peerquery.transport.Transport;
 final class CoordinatorHost implements AutoCloseable {
   private static final long STAND_IN_IDLE_MILLIS = 30_000;
 
-private final Transport transport;
+  private final Transport transport;
   private final AddressBook addressBook;
   private final CoordinatorRanking ranking;
   private final Supplier<Coordinator> coordinatorFactory;
   private final CoordinatorOutage outage;
   private @Nullable Coordinator coordinator;
- private volatile Deadline standInUse = Deadline.afterMillis(0);
+  private volatile Deadline standInUse = Deadline.afterMillis(0);
 
   CoordinatorHost(
       Transport transport,
@@ -104,10 +104,10 @@ private final Transport transport;
   }
 
   boolean isStandingIn() {
- return !standInUse.isExpired();
-}
+    return !standInUse.isExpired();
+  }
 
-boolean mayStandIn() {
+  boolean mayStandIn() {
     Member local = addressBook.findMember(transport.getLocalName());
     return StandIns.isSmallNetwork(addressBook)
         || (local != null && local.hasRole(Role.VOTER) && outage.confirmOutage());

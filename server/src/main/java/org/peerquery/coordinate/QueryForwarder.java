@@ -1,11 +1,11 @@
 package org.peerquery.coordinate;
 
-import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.coverage.NameTable;
@@ -22,7 +22,9 @@ import org.peerquery.wire.Messages;
  *
  * <p>A query only reads, so it can be sent again whatever became of an attempt. It goes to one
  * coordinator after another while they are down or starting, and to a second one if the first is
- * busy or cannot confirm the version. If all were starting, it goes to one that has finished its warm-up, or to a stand-in that is still warm, and only then to a cold one, without the option to decline. If no coordinator is alive, it goes to one of the {@link StandIns}. Failing that, it
+ * busy or cannot confirm the version. If all were starting, it goes to one that has finished its
+ * warm-up, or to a stand-in that is still warm, and only then to a cold one, without the option to
+ * decline. If no coordinator is alive, it goes to one of the {@link StandIns}. Failing that, it
  * runs at this peer in a small network, and in a large one waits for a coordinator to return.
  *
  * <p>An attempt that ends without a reply may have ended its process, so those are limited.
@@ -119,8 +121,8 @@ final class QueryForwarder implements AutoCloseable {
     private boolean hasLostAttempt;
     private int standInCount;
     private @Nullable Deadline outageWait;
- private @Nullable String rampingName;
- private boolean hasTriedWarmStandIn;
+    private @Nullable String rampingName;
+    private boolean hasTriedWarmStandIn;
 
     Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
       this.call = call;
@@ -176,9 +178,9 @@ final class QueryForwarder implements AutoCloseable {
                       ranking.recordDelay(target, FAILURE_DELAY_NANOS, 0);
                     }
                     if (failure != null && Coordinator.isRampUpFailure(failure)) {
- rampingName = target;
-}
-if (failure == null) {
+                      rampingName = target;
+                    }
+                    if (failure == null) {
                       response.complete(written);
                     } else if ((chosen != null
                             ? recordFailure(
@@ -200,9 +202,15 @@ if (failure == null) {
           : ranking.chooseCoordinator(call.body().sql(), isEligible);
     }
 
-    /** Returns the member that would have stood in, once, if the only choice is a cold coordinator. */
+    /**
+     * Returns the member that would have stood in, once, if the only choice is a cold coordinator.
+     */
     private @Nullable String chooseWarmStandIn() {
-      if (hasTriedWarmStandIn || wasDeclined || hasLostAttempt || rampingName != null || chooseTriedCoordinator() == null) {
+      if (hasTriedWarmStandIn
+          || wasDeclined
+          || hasLostAttempt
+          || rampingName != null
+          || chooseTriedCoordinator() == null) {
         return null;
       }
       hasTriedWarmStandIn = true;

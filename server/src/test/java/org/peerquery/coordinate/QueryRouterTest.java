@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -342,7 +342,7 @@ final class QueryRouterTest {
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
     startCoordinators().forEach(Node::stopNode);
     addLargeNetwork();
- assertFailure(submitBody(BODY.replace("60000", "4000")), ErrorCode.UNAVAILABLE);
+    assertFailure(submitBody(BODY.replace("60000", "4000")), ErrorCode.UNAVAILABLE);
     Node replacement = startNode("kassel");
     replacement.publishAsCoordinator();
     replacement.waitUntilWarm();
@@ -562,7 +562,6 @@ final class QueryRouterTest {
     assertThat(asker.deadlines).isEmpty();
   }
 
-  
   private void addLargeNetwork() {
     for (int index = 0; index < 64; index++) {
       addressBook.putMember(
@@ -576,7 +575,7 @@ final class QueryRouterTest {
   }
 
   /** Returns two warm coordinators, the asker's preferred one first. */
-private List<Node> startCoordinators() {
+  private List<Node> startCoordinators() {
     for (String name : List.of("aachen", "jena")) {
       Node node = startNode(name);
       node.publishAsCoordinator();

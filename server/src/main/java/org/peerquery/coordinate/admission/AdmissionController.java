@@ -74,7 +74,7 @@ public final class AdmissionController {
             "more queries of new shapes are arriving than can be planned; retry later");
     largeQueries =
         createSemaphore(
-            _ -> Math.max(MIN_CORE_LIMIT, Math.min(coreCount / 2, shares.getLargeQueryLimit())),
+            _ -> Math.max(MIN_CORE_LIMIT, coreCount / 2),
             0.5,
             "other queries with many rows are running; retry later, or add a condition or LIMIT");
   }

@@ -53,7 +53,6 @@ final class ClientShares {
   private final Map<String, Share> sharesByClient = new HashMap<>();
   private long sweepNanos;
   private int totalDemand;
- private int busyClientCount;
 
   /** The mean logarithm of the queries' costs. A few slow ones would dominate a plain mean. */
   private double usualLogCost;
@@ -76,17 +75,9 @@ final class ClientShares {
     }
     Share share =
         sharesByClient.computeIfAbsent(Askers.formatAsker(asker, clientId), _ -> new Share());
-    busyClientCount += share.queryCount++ == 0 ? 1 : 0;
+    share.queryCount++;
     totalDemand++;
     return share;
-  }
-
-  /**
-   * Returns how many large queries may run: one for each client with a query in progress. The
-   * collector's pauses for their rows delay everyone, even on idle cores. A sole client has no limit.
-   */
-  synchronized int getLargeQueryLimit() {
-    return sharesByClient.size() > 1 ? busyClientCount : Integer.MAX_VALUE;
   }
 
   /** The state of one client, which the lock of its {@link ClientShares} guards. */
@@ -162,8 +153,8 @@ final class ClientShares {
 
     void removeQuery() {
       synchronized (ClientShares.this) {
-        busyClientCount -= --queryCount == 0 ? 1 : 0;
- totalDemand--;
+        queryCount--;
+        totalDemand--;
         endNanos = nanoClock.getAsLong();
       }
     }

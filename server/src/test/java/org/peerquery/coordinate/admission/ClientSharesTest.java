@@ -64,15 +64,6 @@ final class ClientSharesTest {
   }
 
   @Test
-  void eachBusyClientAddsOneLargeQuery() {
-    addQueries("bonn", CONNECTION_COUNT);
-    assertThat(shares.getLargeQueryLimit()).isEqualTo(Integer.MAX_VALUE);
-    addQueries("jena", 1).removeQuery();
-    addQueries("gotha", 1);
-    assertThat(shares.getLargeQueryLimit()).isEqualTo(2);
-  }
-
-  @Test
   void crawlerRunsAsManyQueriesAsAllOthersOnContendedCores() {
     addQueries("jena", 1);
     Share crawler = addQueries("bonn", CONNECTION_COUNT);
