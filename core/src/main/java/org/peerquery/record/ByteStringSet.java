@@ -2,6 +2,7 @@ package org.peerquery.record;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -39,7 +40,8 @@ final class ByteStringSet {
 
   /** Adds {@code element} unless it is present, and returns its index. */
   int addElement(ByteString element) {
-    int slot = findSlot(element);
+    long hash = hashElement(element);
+    int slot = findSlot(element, hash);
     if (slots[slot] != 0) {
       return (slots[slot] & INDEX_MASK) - 1;
     }
@@ -48,12 +50,13 @@ final class ByteStringSet {
     }
     int position = copyElement(element);
     positions[elementCount++] = position;
-    slots[slot] = computeTag(element) | elementCount;
+    slots[slot] = computeTag(hash) | elementCount;
     if (3L * elementCount > 2L * slots.length) {
       slots = new int[2 * slots.length];
       for (int index = 0; index < elementCount; index++) {
         ByteString stored = getElement(index);
-        slots[findSlot(stored)] = computeTag(stored) | (index + 1);
+        long storedHash = hashElement(stored);
+        slots[findSlot(stored, storedHash)] = computeTag(storedHash) | (index + 1);
       }
     }
     return elementCount - 1;
@@ -61,7 +64,7 @@ final class ByteStringSet {
 
   /** Returns -1 if {@code element} is absent. */
   int findIndex(ByteString element) {
-    return (slots[findSlot(element)] & INDEX_MASK) - 1;
+    return (slots[findSlot(element, hashElement(element))] & INDEX_MASK) - 1;
   }
 
   /** Returns a view, which never changes. */
@@ -83,11 +86,11 @@ final class ByteStringSet {
     return pageBytes + Integer.BYTES * ((long) positions.length + slots.length + pages.length);
   }
 
-  private int findSlot(ByteString element) {
+  private int findSlot(ByteString element, long hash) {
     int mask = slots.length - 1;
-    int slot = (element.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
+    int slot = (int) (hash >>> Integer.SIZE) >>> Integer.numberOfLeadingZeros(mask);
     // Steps of 1, 2, 3 and so on visit every slot of a table whose length is a power of two.
-    int tag = computeTag(element);
+    int tag = computeTag(hash);
     for (int step = 1; slots[slot] != 0; step++) {
       if ((slots[slot] & ~INDEX_MASK) == tag
           && getElement((slots[slot] & INDEX_MASK) - 1).equals(element)) {
@@ -98,8 +101,22 @@ final class ByteStringSet {
     return slot;
   }
 
-  private static int computeTag(ByteString element) {
-    return (element.hashCode() * 0x85EBCA6B) & ~INDEX_MASK;
+  private static int computeTag(long hash) {
+    return (int) hash & ~INDEX_MASK;
+  }
+
+  /**
+   * {@link ByteString#hashCode} reads single bytes, which took most of the time of an insertion.
+   */
+  private static long hashElement(ByteString element) {
+    ByteBuffer bytes = element.asReadOnlyByteBuffer();
+    long hash = bytes.remaining();
+    while (bytes.hasRemaining()) {
+      hash ^= bytes.remaining() >= Long.BYTES ? bytes.getLong() : bytes.get();
+      hash *= 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> Integer.SIZE;
+    }
+    return hash;
   }
 
   /** Returns the position of the copy. */

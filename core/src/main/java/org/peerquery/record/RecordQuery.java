@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -73,7 +73,7 @@ final class RecordQuery {
 
   /** Throws {@code MALFORMED_MESSAGE} if {@code resultRows} are not those of this query. */
   RecordSet readRecords(List<Row> resultRows) {
-    Map<Integer, Set<Row>> rowsByTable = new HashMap<>();
+    Map<Integer, Collection<Row>> rowsByTable = new HashMap<>();
     for (Row result : resultRows) {
       int tableIndex =
           result.size() == columnCount && result.get(tableColumn) instanceof Long index
@@ -88,7 +88,11 @@ final class RecordQuery {
       for (int index = 0; index < columns.length; index++) {
         cells[columns[index]] = result.get(tableColumn + 1 + index);
       }
-      rowsByTable.computeIfAbsent(tableIndex, _ -> new LinkedHashSet<>()).add(new Row(cells));
+      // A member of the previous release returns the locator's values, and so repeats rows.
+      rowsByTable
+          .computeIfAbsent(
+              tableIndex, _ -> result.get(0) == null ? new ArrayList<>() : new LinkedHashSet<>())
+          .add(new Row(cells));
     }
     return new RecordSet(shape, rowsByTable);
   }

@@ -21,6 +21,8 @@ final class RecordTranslator {
   /** Bounds the quadratic time of dropping a record's subsumed goals and rows. */
   private static final int MAX_COMPARED_COUNT = 32;
 
+  private record GoalRow(Row row, int goalIndex) {}
+
   private final List<int[]> goals;
   private final FeatureValues values;
   private final Runnable workListener;
@@ -32,9 +34,8 @@ final class RecordTranslator {
   private long[] keptSignatures = new long[keptGoals.length];
   private int keptCount;
 
-  // The rows of the current record that no other subsumes, and the index of the goal of each.
-  private final List<Row> rows = new ArrayList<>();
-  private final List<Integer> rowGoals = new ArrayList<>();
+  /** The rows of the current record that no other subsumes. */
+  private final List<GoalRow> rows = new ArrayList<>();
 
   RecordTranslator(
       List<int[]> goals,
@@ -126,18 +127,12 @@ final class RecordTranslator {
   private void addRow(Row row, int goalIndex) {
     workListener.run();
     for (int index = 0; index < rows.size(); index++) {
-      if (Subsumption.hasKnownCellsOf(rows.get(index), row)) {
+      if (Subsumption.hasKnownCellsOf(rows.get(index).row(), row)) {
         return;
       }
     }
-    for (int index = rows.size() - 1; index >= 0; index--) {
-      if (Subsumption.hasKnownCellsOf(row, rows.get(index))) {
-        rows.remove(index);
-        rowGoals.remove(index);
-      }
-    }
-    rows.add(row);
-    rowGoals.add(goalIndex);
+    rows.removeIf(earlier -> Subsumption.hasKnownCellsOf(row, earlier.row()));
+    rows.add(new GoalRow(row, goalIndex));
     if (rows.size() > MAX_COMPARED_COUNT) {
       flushRows();
     }
@@ -145,9 +140,8 @@ final class RecordTranslator {
 
   private void flushRows() {
     for (int index = 0; index < rows.size(); index++) {
-      rowConsumer.accept(rows.get(index), rowGoals.get(index));
+      rowConsumer.accept(rows.get(index).row(), rows.get(index).goalIndex());
     }
     rows.clear();
-    rowGoals.clear();
   }
 }

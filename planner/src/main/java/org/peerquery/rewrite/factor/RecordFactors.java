@@ -84,6 +84,8 @@ public final class RecordFactors {
   }
 
   /**
+   * Compiles {@code factor} if it is plain.
+   *
    * @param transfer that of {@code factor} to the stored rows, or null if the factor does not
    *     unfold by itself
    */
