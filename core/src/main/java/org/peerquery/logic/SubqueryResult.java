@@ -71,6 +71,11 @@ public record SubqueryResult(
     return Objects.hash(rows, stateId);
   }
 
+  /** Returns a page that {@code cutoff} has left empty. */
+  public static SubqueryResult ofCutoff(Cutoff cutoff, long stateId) {
+    return new SubqueryResult(List.of(), true, null, stateId, cutoff, List.of());
+  }
+
   public static SubqueryResult ofFailure(UnreachedReason reason) {
     return new SubqueryResult(List.of(), false, reason);
   }

@@ -1,6 +1,7 @@
 package org.peerquery.model;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -34,6 +35,17 @@ public final class DaemonThreads {
             createReplaceableBuilder().name(namePrefix, 0).factory());
     pool.prestartAllCoreThreads();
     return pool;
+  }
+
+  /** Returns an executor that runs its tasks in order, on a thread that ends when it is idle. */
+  public static Executor createSerialExecutor(String threadName) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        10,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        createReplaceableBuilder().name(threadName).factory());
   }
 
   /** Prints {@code failure} to standard error in the JVM's format. */

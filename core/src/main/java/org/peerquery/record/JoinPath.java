@@ -1,15 +1,11 @@
 package org.peerquery.record;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
-import org.peerquery.proto.SummaryProto;
-import org.peerquery.wire.PackedValues;
 
 /**
  * A sequence of equijoins that leads from a record's anchor row to rows of {@code tableIndex}.
@@ -41,7 +37,7 @@ final class JoinPath {
   private final int anchorTable;
 
   private final @Nullable JoinPath untestedPath;
-  private final Map<Integer, ByteString> semiJoinsByColumn = new ConcurrentHashMap<>(0);
+  private final Map<List<Integer>, RecordColumns> internedColumns = new ConcurrentHashMap<>(0);
 
   /** {@code untestedPath} is null if no step of this path has a test. */
   JoinPath(RecordSchema schema, int id, Step step, @Nullable JoinPath untestedPath) {
@@ -88,41 +84,12 @@ final class JoinPath {
     return untestedPath == null ? this : untestedPath;
   }
 
-  /**
-   * Returns a serialized semi-join that has at least the values of {@code column} in this path's
-   * rows. It keeps one equality of the last join, and the constants of its two rows.
-   */
-  ByteString getSemiJoin(int column) {
-    return semiJoinsByColumn.computeIfAbsent(
-        column,
-        _ -> {
-          ColumnPair pair = step.equalities().getFirst();
-          return SummaryProto.SemiJoin.newBuilder()
-              .setSource(projectColumn(column))
-              .setJoinColumn(pair.column())
-              .setPartner(Objects.requireNonNull(step.parent()).projectColumn(pair.parentColumn()))
-              .build()
-              .toByteString();
-        });
-  }
-
-  private SummaryProto.SemiJoin.Projection.Builder projectColumn(int column) {
-    var projection =
-        SummaryProto.SemiJoin.Projection.newBuilder()
-            .setTableIndex(step.tableIndex())
-            .setColumn(column);
-    step.tests()
-        .forEach(
-            (testedColumn, domain) -> {
-              List<Object> points = domain.allowsKeys() ? null : domain.getPoints();
-              if (points != null && points.size() == 1) {
-                projection
-                    .addConditionsBuilder()
-                    .setColumn(testedColumn)
-                    .setValue(PackedValues.packValue(points.getFirst()));
-              }
-            });
-    return projection;
+  RecordColumns internColumns(List<Integer> columns) {
+    RecordColumns known = internedColumns.get(columns);
+    return known != null
+        ? known
+        : internedColumns.computeIfAbsent(
+            List.copyOf(columns), key -> new RecordColumns(this, key));
   }
 
   /** A path that visits a table twice can lead to other records, and so to many rows. */

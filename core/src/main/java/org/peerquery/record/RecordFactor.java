@@ -22,6 +22,7 @@ public final class RecordFactor {
   private final int variableCount;
   private final boolean canRemoveRows;
   private final @Nullable SlotSource[] slotSources;
+  private final List<@Nullable List<SlotSource>> possibleSources = new ArrayList<>();
   private final int slotCount;
   private final int[] code;
   private final Object[] operands;
@@ -39,6 +40,9 @@ public final class RecordFactor {
       if (output.column() > 0) {
         slotSources[output.column() - 1] = tree.findSource(output.getCopiedVariable());
       }
+    }
+    for (int slot = 0; slot < slotCount; slot++) {
+      possibleSources.add(tree.listSources(slot + 1));
     }
   }
 
@@ -85,6 +89,13 @@ public final class RecordFactor {
 
   @Nullable SlotSource findSlotSource(int slot) {
     return slotSources[slot];
+  }
+
+  /**
+   * Lists the stored columns that any part can copy to {@code slot}, or null if one computes it.
+   */
+  @Nullable List<SlotSource> listSlotSources(int slot) {
+    return possibleSources.get(slot);
   }
 
   int getSlotCount() {

@@ -53,6 +53,10 @@ public final class RecordPlan {
     return schema.getLayoutFingerprint();
   }
 
+  RecordFeature getFeature(int index) {
+    return features.get(index);
+  }
+
   public int getGoalCount() {
     return goals.size();
   }

@@ -15,6 +15,9 @@ final class DispatchCounters {
   /** The candidates that were answered from cached records alone. */
   final LongAdder cached = new LongAdder();
 
+  /** The candidates of a first page that were not read, since their rows probably follow it. */
+  final LongAdder deferred = new LongAdder();
+
   /** The subqueries that members had to evaluate themselves. */
   final LongAdder assembled = new LongAdder();
 
@@ -41,6 +44,7 @@ final class DispatchCounters {
     Map<String, Long> totals = new TreeMap<>();
     totals.put("dispatch_planned_subqueries", planned.sum());
     totals.put("dispatch_candidate_subqueries", candidates.sum());
+    totals.put("dispatch_deferred_subqueries", deferred.sum());
     totals.put("dispatch_assembled_subqueries", assembled.sum());
     totals.put("dispatch_record_fetches", fetches.sum());
     totals.put("dispatch_shared_fetches", sharedFetches.sum());

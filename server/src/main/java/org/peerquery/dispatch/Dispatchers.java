@@ -1,8 +1,11 @@
 package org.peerquery.dispatch;
 
+import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.FilterDirectory;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.MessageType;
@@ -17,16 +20,29 @@ public final class Dispatchers {
 
   private Dispatchers() {}
 
-  /**
-   * Lets this peer evaluate and relay subqueries for others, whatever their mode, and returns the
-   * dispatcher for its own queries. Call it once, before the transport listens.
-   */
+  /** Starts a dispatcher that holds all filters on the heap. */
   public static Dispatcher startDispatcher(
       DispatchMode mode,
       NettyTransport transport,
       AddressBook addressBook,
       SubqueryEvaluator evaluator,
       SnapshotSource snapshots) {
+    return startDispatcher(mode, transport, addressBook, evaluator, snapshots, null);
+  }
+
+  /**
+   * Lets this peer evaluate and relay subqueries for others, whatever their mode, and returns the
+   * dispatcher for its own queries. Call it once, before the transport listens.
+   *
+   * @param filterDirectory holds the large filters of other members' snapshots
+   */
+  public static Dispatcher startDispatcher(
+      DispatchMode mode,
+      NettyTransport transport,
+      AddressBook addressBook,
+      SubqueryEvaluator evaluator,
+      SnapshotSource snapshots,
+      @Nullable Path filterDirectory) {
     Relay relay = new Relay(transport);
     // Every query waits for the event loop of a member that has a role.
     BooleanSupplier mayRunInline =
@@ -53,6 +69,7 @@ public final class Dispatchers {
             router,
             records,
             new MemoryPool(MemoryBudget.SUMMARIES.getBytes()),
+            filterDirectory == null ? null : new FilterDirectory(filterDirectory),
             counters);
     groups.startWatching(summaries);
     addressBook.addChangeListener(records::updateMembers);

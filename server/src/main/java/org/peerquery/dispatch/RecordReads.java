@@ -2,9 +2,7 @@ package org.peerquery.dispatch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -12,8 +10,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.RecordCache.RecordKey;
+import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
@@ -23,6 +23,7 @@ import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.record.FetchOutcome;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
@@ -32,8 +33,7 @@ import org.peerquery.record.RecordSet;
 import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
-import org.peerquery.storage.summary.SemiJoinScreen;
+import org.peerquery.storage.summary.FetchScreen;
 
 /**
  * Computes the results of one dispatch from the members' records, which are cached or fetched. It
@@ -65,6 +65,13 @@ final class RecordReads {
   /** Decoding and storing rows would take four fifths of the event loop's time. */
   static final Executor DECODERS = createDecoders();
 
+  /**
+   * A page first fetches from one member for so many of its rows, but from at least the minimum.
+   */
+  private static final int PAGE_ROWS_PER_MEMBER = 4;
+
+  private static final int MIN_FIRST_MEMBER_COUNT = 8;
+
   /** The records of one member. They must all be of one state. */
   private final class Read {
     final MemberRead member;
@@ -73,6 +80,9 @@ final class RecordReads {
 
     final RecordCache.State state;
     final long stateId;
+
+    /** For each fetch, null if the member has no summary. */
+    final @Nullable FetchScreen[] screens;
 
     final @Nullable RecordSet[] recordSets;
     final List<Miss> misses = new ArrayList<>(0);
@@ -93,6 +103,7 @@ final class RecordReads {
       this.state = state;
       this.stateId = Objects.requireNonNull(member.findStateId());
       this.recordSets = new RecordSet[fetches.size()];
+      this.screens = new FetchScreen[fetches.size()];
       this.missingCount = fetches.size();
     }
 
@@ -134,12 +145,10 @@ final class RecordReads {
   }
 
   /** A fetch whose records were not cached. */
-  private record Miss(
-      Read read,
-      int fetchIndex,
-      RecordKey key,
-      RecordRequest request,
-      Map<SemiJoin, Integer> missingFilters) {}
+  private record Miss(Read read, int fetchIndex, RecordKey key, RecordRequest request) {}
+
+  /** A read whose rows sort no earlier than {@code cutoff}. */
+  private record BoundedRead(Read read, SubqueryResult.Cutoff cutoff) {}
 
   private record Fetch(Miss miss, Target target) {}
 
@@ -148,6 +157,7 @@ final class RecordReads {
   private final RecordCache cache;
   private final ResultCollector collector;
   private final List<Read> incompleteReads = new ArrayList<>();
+  private final List<BoundedRead> boundedReads = new ArrayList<>();
   private final List<Fetch> fetchesToSend = new ArrayList<>();
   private final KeyEncoder keyEncoder = new KeyEncoder();
   private final @Nullable PageBound pageBound;
@@ -178,9 +188,100 @@ final class RecordReads {
       return false;
     }
     Read read = new Read(member, plan, fetches, state);
-    for (int index = 0; index < fetches.size(); index++) {
-      findRecords(read, index);
+    SubqueryResult.Cutoff cutoff = screenFetches(read);
+    if (cutoff != null && read.missingCount > 0) {
+      boundedReads.add(new BoundedRead(read, cutoff));
+      return true;
     }
+    findRecords(read);
+    return finishOrQueueRead(read);
+  }
+
+  /**
+   * Sets the records of the fetches that the member's filters show to be empty. Returns a bound on
+   * the first sort value of the others if the selection is a first page, and the filters give one.
+   */
+  private SubqueryResult.@Nullable Cutoff screenFetches(Read read) {
+    DataSummary summary = read.member.summary();
+    if (summary == null) {
+      return null;
+    }
+    boolean isBounded = pageBound != null;
+    Object firstValue = null;
+    for (int index = 0; index < read.fetches.size(); index++) {
+      FetchScreen screen =
+          new FetchScreen(dispatch.screen(), summary, read.plan, read.fetches.get(index));
+      read.screens[index] = screen;
+      SubqueryResult bound =
+          pageBound == null ? null : screen.boundValues(pageBound.getKey(), read.member.filters());
+      if ((bound != null && !bound.hasMore()) || screen.excludesFetch()) {
+        read.setRecords(index, RecordSet.EMPTY);
+      } else if (pageBound == null || bound == null) {
+        isBounded = false;
+      } else {
+        Object value = Objects.requireNonNull(bound.cutoff()).nextValue();
+        if (RowOrder.compareCells(value, firstValue, pageBound.getKey().descending()) < 0) {
+          firstValue = value;
+        }
+      }
+    }
+    return isBounded ? new SubqueryResult.Cutoff(firstValue) : null;
+  }
+
+  /**
+   * Reads the members of a first page in the order of their bounds. The merge asks for the others
+   * again only if their bound can still enter the page.
+   */
+  private void readBoundedMembers(PageBound bound, Consumer<MemberRead> subqueryListener) {
+    boolean isDescending = bound.getKey().descending();
+    boundedReads.sort(
+        (left, right) ->
+            RowOrder.compareCells(left.cutoff.nextValue(), right.cutoff.nextValue(), isDescending));
+    int neededRowCount = Objects.requireNonNull(dispatch.selection().page()).totalRowCount();
+    int maxMissCount = Math.max(MIN_FIRST_MEMBER_COUNT, neededRowCount / PAGE_ROWS_PER_MEMBER);
+    int unboundedMissCount = incompleteReads.size();
+    if (unboundedMissCount + boundedReads.size() > maxMissCount) {
+      for (Read read : incompleteReads) {
+        read.misses.forEach(miss -> recordAvoidableMiss(miss, FetchScreen::listMissingDateFilters));
+      }
+    }
+    int valuedMissCount = unboundedMissCount;
+    for (BoundedRead bounded : boundedReads) {
+      Read read = bounded.read;
+      boolean isDeferred = bound.excludesCutoff(bounded.cutoff);
+      if (!isDeferred) {
+        findRecords(read);
+        // Rows without a sort value follow those of all other members.
+        int missCount =
+            bounded.cutoff.nextValue() == null
+                ? valuedMissCount + bound.getRowCount() / PAGE_ROWS_PER_MEMBER
+                : valuedMissCount - unboundedMissCount;
+        // A further round to a live member would wait for its relay.
+        isDeferred =
+            read.missingCount > 0 && read.member.manifest() != null && missCount >= maxMissCount;
+      }
+      if (isDeferred) {
+        dispatch.counters().deferred.increment();
+        members.presetResult(read.member, SubqueryResult.ofCutoff(bounded.cutoff, read.stateId));
+      } else if (!finishOrQueueRead(read)) {
+        subqueryListener.accept(read.member);
+      }
+      valuedMissCount =
+          bounded.cutoff.nextValue() == null ? valuedMissCount : incompleteReads.size();
+    }
+  }
+
+  private void recordAvoidableMiss(
+      Miss miss, Function<FetchScreen, List<FilterDefinition>> missingFilters) {
+    Manifest manifest = miss.read.member.manifest();
+    FetchScreen screen = miss.read.screens[miss.fetchIndex];
+    if (manifest != null && screen != null) {
+      dispatch.summaries().recordAvoidableRequest(manifest, missingFilters.apply(screen));
+    }
+  }
+
+  /** Returns false if the member needs its subquery. */
+  private boolean finishOrQueueRead(Read read) {
     if (read.missingCount > 0) {
       incompleteReads.add(read);
       return true;
@@ -188,13 +289,16 @@ final class RecordReads {
     SubqueryResult result = read.evaluateRecords();
     if (result != null) {
       dispatch.counters().cached.increment();
-      members.presetResult(member, result);
+      members.presetResult(read.member, result);
     }
     return result != null;
   }
 
   /** Encodes the fetches, and passes {@code subqueryListener} the members with too many records. */
   void prepareFetches(Consumer<MemberRead> subqueryListener) {
+    if (pageBound != null) {
+      readBoundedMembers(pageBound, subqueryListener);
+    }
     Selection selection = dispatch.selection();
     rowLimit =
         Math.clamp(
@@ -275,22 +379,22 @@ final class RecordReads {
         : null;
   }
 
-  /** Adds a miss to {@code read}, unless the records are cached or a semi-join shows none. */
+  /** Looks up the records that {@code read} lacks, and adds a miss for each that is not cached. */
+  private void findRecords(Read read) {
+    for (int index = 0; index < read.fetches.size(); index++) {
+      if (read.recordSets[index] == null) {
+        findRecords(read, index);
+      }
+    }
+  }
+
   private void findRecords(Read read, int fetchIndex) {
     RecordFetch fetch = read.fetches.get(fetchIndex);
-    DataSummary summary = read.member.summary();
-    Map<SemiJoin, Integer> missingFilters = new HashMap<>(0);
-    if (read.member.manifest() != null
-        && summary != null
-        && new SemiJoinScreen(dispatch.screen(), summary, missingFilters).excludesFetch(fetch)) {
-      read.setRecords(fetchIndex, RecordSet.EMPTY);
-      return;
-    }
     RecordKey key = new RecordKey(read.state, fetch.createKey(keyEncoder));
     if (!read.offerEntry(fetchIndex, cache.findEntry(key))) {
       RecordSet wider = cache.findWiderRecords(read.state, fetch, keyEncoder);
       if (wider == null) {
-        read.misses.add(new Miss(read, fetchIndex, key, fetch.createRequest(), missingFilters));
+        read.misses.add(new Miss(read, fetchIndex, key, fetch.createRequest()));
       } else {
         read.setRecords(fetchIndex, wider);
       }
@@ -380,13 +484,6 @@ final class RecordReads {
         return;
       }
       read.isCurrent = true;
-      if (result.rows().isEmpty()) {
-        miss.missingFilters.forEach(
-            (semiJoin, filterBytes) ->
-                dispatch
-                    .summaries()
-                    .recordEmptyResult(read.member.getPeer(), semiJoin, filterBytes));
-      }
     }
     if (result.rows().isEmpty()) {
       finishFetch(miss, storeResult(miss, result), publisher);
@@ -449,6 +546,11 @@ final class RecordReads {
   private void evaluateArrivedRecords(Read read) {
     if (!collector.isFinished()) {
       SubqueryResult result = read.evaluateRecords();
+      for (Miss miss : read.misses) {
+        if (Objects.requireNonNull(read.recordSets[miss.fetchIndex]).isEmpty()) {
+          recordAvoidableMiss(miss, FetchScreen::listMissingValueFilters);
+        }
+      }
       dispatch.runOnEventLoop(
           () -> {
             if (result == null) {

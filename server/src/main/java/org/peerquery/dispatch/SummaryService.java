@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.proto.SummaryProto;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.storage.summary.StateChange;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.Message;
@@ -56,9 +56,8 @@ final class SummaryService implements RequestHandler {
       if (source == null) {
         reply.complete(new byte[0]);
       } else {
-        for (ByteString encoding : request.getSemiJoinsList()) {
-          // The parsed bytes would retain the whole payload.
-          source.requestFilter(new SemiJoin(Messages.wrapBytes(encoding.toByteArray())));
+        for (ByteString encoding : request.getFilterDefinitionsList()) {
+          source.requestFilter(FilterDefinition.decodeDefinition(encoding));
         }
         source.awaitChange(
             change ->

@@ -10,14 +10,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.proto.SummaryProto;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
+import org.peerquery.storage.summary.FilterDirectory;
+import org.peerquery.storage.summary.FilterWriter;
 import org.peerquery.storage.summary.SummaryTransfer;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -30,6 +34,8 @@ import org.peerquery.transport.NettyTransport;
  * have cost more than the last fetch, and waits longer after each fetch that brings nothing new. So
  * it notices new filters, and a member that commits all the time costs little more than one without
  * a summary. Of the filters that a member offers, it holds the small and the needed ones.
+ *
+ * <p>A snapshot's replica also builds filters on request. Large filters of snapshots are files.
  */
 final class SummaryStore {
   /** Numbers of subqueries between two fetches. */
@@ -46,6 +52,17 @@ final class SummaryStore {
 
   /** The filters that no query has needed yet may take this fraction of the budget. */
   private static final int SPECULATIVE_SHARE_DIVISOR = 16;
+
+  /** The requested filters leave this fraction of the budget to the filters of columns. */
+  private static final int RESERVED_SHARE_DIVISOR = 4;
+
+  /** A filter of joins or dates is requested after one avoidable request for so many bytes. */
+  private static final int SNAPSHOT_BYTES_PER_REQUEST = 1 << 20;
+
+  /** The interval between two fetches for requested filters grows while they follow each other. */
+  private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final class Entry {
     final String peer;
@@ -67,17 +84,18 @@ final class SummaryStore {
     /** The keys of the filters that the last fetch has left out. */
     volatile Set<Long> omittedKeys = Set.of();
 
-    final SemiJoinDemand semiJoins = new SemiJoinDemand();
+    final FilterDemand demand = new FilterDemand();
+    long pollIntervalNanos = MIN_POLL_NANOS;
+    long lastPollNanos = System.nanoTime();
+    boolean isPollScheduled;
+
+    /** An earlier process can have left some. */
+    boolean mayHaveFiles = true;
+
     int backoff = MIN_BACKOFF;
 
     Entry(String peer) {
       this.peer = peer;
-    }
-
-    void recordMissingFilter(long key) {
-      if (omittedKeys.contains(key) && neededKeys.add(key)) {
-        countdown.accumulateAndGet(1, Math::min);
-      }
     }
   }
 
@@ -87,7 +105,9 @@ final class SummaryStore {
   private final RecordCarryOver carryOver;
   private final MemoryPool budget;
   private final DispatchCounters counters;
+  private final @Nullable FilterDirectory directory;
   private final long speculativeBytes;
+  private final long reservedBytes;
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> queuedFetches = new ArrayDeque<>();
   private int activeFetchCount;
@@ -97,18 +117,24 @@ final class SummaryStore {
   /** Only the event loop writes it. */
   private volatile Manifests manifests = Manifests.EMPTY;
 
-  /** A summary is held without the filters that do not fit in {@code budget}. */
+  /**
+   * A summary is held without the filters that do not fit in {@code budget}. With a {@code
+   * directory}, that does not count the large filters of snapshots.
+   */
   SummaryStore(
       NettyTransport transport,
       TargetRouter router,
       RecordCache records,
       MemoryPool budget,
+      @Nullable FilterDirectory directory,
       DispatchCounters counters) {
     this.carryOver = new RecordCarryOver(transport, router, records, counters);
     this.counters = counters;
     this.transport = transport;
     this.router = router;
     this.budget = budget;
+    this.directory = directory;
+    this.reservedBytes = budget.getFreeBytes() / RESERVED_SHARE_DIVISOR;
     this.speculativeBytes = budget.getFreeBytes() / SPECULATIVE_SHARE_DIVISOR;
   }
 
@@ -136,15 +162,31 @@ final class SummaryStore {
   }
 
   /**
-   * Counts an empty result of {@code peer} that a filter of {@code semiJoin}, of at most {@code
-   * filterBytes}, might have avoided. On the event loop.
+   * Counts a request that the {@code missingFilters} of a snapshot might have avoided. Thread-safe.
    */
-  void recordEmptyResult(String peer, SemiJoin semiJoin, int filterBytes) {
-    Entry entry = entries.get(peer);
-    if (entry != null
-        && entry.semiJoins.recordEmptyResult(semiJoin, filterBytes / BYTES_PER_SUBQUERY)) {
-      entry.neededKeys.add(semiJoin.computeKey());
-      requestFetch(peer);
+  void recordAvoidableRequest(Manifest manifest, List<FilterDefinition> missingFilters) {
+    Entry entry = missingFilters.isEmpty() ? null : entries.get(manifest.member());
+    if (entry != null) {
+      for (FilterDefinition definition : missingFilters) {
+        recordDemand(entry, definition, manifest.byteCount() / SNAPSHOT_BYTES_PER_REQUEST);
+      }
+    }
+  }
+
+  private void recordDemand(Entry entry, FilterDefinition definition, long filterCost) {
+    if (entry.demand.recordRequest(definition, filterCost)) {
+      runOnEventLoop(() -> schedulePoll(entry));
+    }
+  }
+
+  /** Thread-safe. {@code key} is that of a column. */
+  private void recordMissingFilter(Entry entry, long key, boolean isSnapshot) {
+    if (!entry.omittedKeys.contains(key)) {
+      if (isSnapshot) {
+        recordDemand(entry, DataSummary.defineFilter(key), 0);
+      }
+    } else if (entry.neededKeys.add(key)) {
+      entry.countdown.accumulateAndGet(1, Math::min);
     }
   }
 
@@ -180,6 +222,16 @@ final class SummaryStore {
       if (prefetches && !entries.containsKey(member.name())) {
         requestFetch(member.name());
       }
+    }
+    if (!addressBook.listMembers().isEmpty()) {
+      deleteFiles(member -> !entries.containsKey(member));
+    }
+  }
+
+  /** Deletes the files of the members that {@code selector} accepts, on another thread. */
+  private void deleteFiles(Predicate<String> selector) {
+    if (directory != null) {
+      Thread.startVirtualThread(() -> directory.deleteMembers(selector));
     }
   }
 
@@ -227,14 +279,20 @@ final class SummaryStore {
           .setPeer(replicas.selectReplica(manifest, failedReplicas, System.nanoTime()))
           .setSnapshotOwner(entry.peer)
           .setSnapshotId(manifest.snapshotId());
-      entry.semiJoins.drainRequests().forEach(each -> request.addSemiJoins(each.encoding()));
     } else if (entry.stored != null) {
       request.setBaseSummaryId(entry.stored.getId());
     }
-    SummaryFetch fetch = new SummaryFetch(transport, router, request.build());
+    SummaryFetch fetch =
+        new SummaryFetch(
+            transport,
+            router.selectNextHop(request.getPeer()),
+            request.build(),
+            manifest == null ? transport.getEventLoop() : Thread::startVirtualThread);
     var _ =
         fetch
-            .fetchSummary(outline -> createTransfer(entry, outline))
+            .fetchSummary(
+                () -> manifest == null ? List.of() : listDefinitions(entry, manifest),
+                outline -> createTransfer(entry, outline, manifest != null))
             .thenAccept(
                 summary -> {
                   counters.summaryBytes.add(fetch.getReceivedBytes());
@@ -257,13 +315,33 @@ final class SummaryStore {
                         && base.getId() != summary.getId()) {
                       carryOver.replaceState(entry.peer, base, summary, fetch.findChange());
                     }
-                    finishFetch(entry, summary, manifest == null);
+                    finishFetch(entry, summary, manifest);
                   }
                 });
   }
 
-  /** Takes the needed filters first, and small ones before large ones, as long as they fit. */
-  private SummaryTransfer createTransfer(Entry entry, SummaryProto.Outline outline) {
+  /** Lists the due filters, and for a new snapshot also those whose files can be updated. */
+  private List<FilterDefinition> listDefinitions(Entry entry, Manifest manifest) {
+    List<FilterDefinition> definitions = new ArrayList<>(entry.demand.drainDueFilters());
+    if (directory != null && !isSummaryOf(entry.stored, manifest)) {
+      directory.listFilters(entry.peer).keySet().stream()
+          .filter(definition -> definition.kind() == FilterDefinition.Kind.VALUES)
+          .forEach(definitions::add);
+    }
+    return definitions;
+  }
+
+  private static boolean isSummaryOf(@Nullable DataSummary summary, Manifest manifest) {
+    return summary != null && summary.getStateId() == manifest.snapshotId();
+  }
+
+  /**
+   * Takes the needed filters of columns first, and small ones before large ones, as long as they
+   * fit. The requested filters follow.
+   */
+  private SummaryTransfer createTransfer(
+      Entry entry, SummaryProto.Outline outline, boolean isSnapshot) {
+    FilterDirectory files = isSnapshot ? directory : null;
     Set<Long> neededKeys = Set.copyOf(entry.neededKeys);
     List<SummaryProto.Outline.Filter> filters = new ArrayList<>(outline.getFiltersList());
     filters.sort(
@@ -272,25 +350,59 @@ final class SummaryStore {
             .thenComparingInt(SummaryProto.Outline.Filter::getWordCount));
     long freeBytes = budget.getFreeBytes() + countBytes(entry.stored);
     long freeSpeculativeBytes = speculativeBytes / Math.max(1, entries.size());
-    SummaryProto.Outline.Builder selected = outline.toBuilder().clearFilters();
+    SummaryProto.Outline.Builder selected =
+        outline.toBuilder().clearFilters().clearRequestedFilters();
     Set<Long> omittedKeys = new HashSet<>();
     for (SummaryProto.Outline.Filter filter : filters) {
       long byteCount = Integer.toUnsignedLong(filter.getWordCount()) * Long.BYTES;
       boolean isNeeded = neededKeys.contains(filter.getKey());
-      if (byteCount <= freeBytes && (isNeeded || byteCount <= freeSpeculativeBytes)) {
+      long heapBytes = countHeapBytes(filter, files);
+      if (heapBytes <= freeBytes && (isNeeded || byteCount <= freeSpeculativeBytes)) {
         selected.addFilters(filter);
-        freeBytes -= byteCount;
+        freeBytes -= heapBytes;
         freeSpeculativeBytes -= isNeeded ? 0 : byteCount;
       } else {
         omittedKeys.add(filter.getKey());
       }
     }
+    for (SummaryProto.Outline.Filter filter : outline.getRequestedFiltersList()) {
+      long heapBytes = countHeapBytes(filter, files);
+      if (heapBytes == 0 || heapBytes <= freeBytes - reservedBytes) {
+        selected.addRequestedFilters(filter);
+        freeBytes -= heapBytes;
+      }
+    }
     entry.omittedKeys = Set.copyOf(omittedKeys);
-    return new SummaryTransfer(selected.build(), entry.stored, entry::recordMissingFilter);
+    return new SummaryTransfer(
+        selected.build(),
+        entry.stored,
+        files,
+        entry.peer,
+        key -> recordMissingFilter(entry, key, isSnapshot));
   }
 
-  /** {@code summary} is null if the peer has none, or if the fetch failed. */
-  private void finishFetch(Entry entry, @Nullable DataSummary summary, boolean isLive) {
+  private static long countHeapBytes(
+      SummaryProto.Outline.Filter filter, @Nullable FilterDirectory files) {
+    long byteCount = Integer.toUnsignedLong(filter.getWordCount()) * Long.BYTES;
+    return files != null && byteCount >= FilterWriter.MIN_FILE_BYTES ? 0 : byteCount;
+  }
+
+  /**
+   * @param summary null if the peer has none, or if the fetch failed
+   * @param manifest null if the peer is live
+   */
+  private void finishFetch(
+      Entry entry, @Nullable DataSummary summary, @Nullable Manifest manifest) {
+    boolean isLive = manifest == null;
+    boolean isMember = entry.equals(entries.get(entry.peer));
+    boolean holdsReplacedSnapshot =
+        manifest == null
+            ? entry.mayHaveFiles
+            : summary == null && entry.stored != null && !isSummaryOf(entry.stored, manifest);
+    if (holdsReplacedSnapshot || !isMember) {
+      deleteFiles(entry.peer::equals);
+    }
+    entry.mayHaveFiles = !isLive;
     DataSummary previous = entry.current;
     boolean isNew =
         summary != null
@@ -298,10 +410,9 @@ final class SummaryStore {
                 || previous.getId() != summary.getId()
                 || previous.getByteCount() != summary.getByteCount());
     if (summary != null && previous != null && previous.getId() != summary.getId()) {
-      entry.semiJoins.resetCounts();
-      entry.neededKeys.removeIf(key -> key < 0);
+      entry.demand.resetCounts();
     }
-    if (summary != null && entries.get(entry.peer) == entry) {
+    if (summary != null && isMember) {
       replaceSummary(entry, summary);
     }
     entry.backoff = isNew ? MIN_BACKOFF : Math.min(MAX_BACKOFF, BACKOFF_FACTOR * entry.backoff);
@@ -314,6 +425,35 @@ final class SummaryStore {
     }
     activeFetchCount--;
     startFetches();
+    if (!isLive && summary != null && (summary.isBuilding() || entry.demand.hasDueFilters())) {
+      schedulePoll(entry);
+    }
+  }
+
+  /** One fetch requests all filters that are due by then, and brings those that are built. */
+  private void schedulePoll(Entry entry) {
+    if (entry.isPollScheduled || transport.getEventLoop().isShuttingDown()) {
+      return;
+    }
+    entry.isPollScheduled = true;
+    long idleNanos = System.nanoTime() - entry.lastPollNanos;
+    entry.pollIntervalNanos =
+        idleNanos > MAX_POLL_NANOS
+            ? MIN_POLL_NANOS
+            : Math.min(MAX_POLL_NANOS, entry.pollIntervalNanos * 3 / 2);
+    var _ =
+        transport
+            .getEventLoop()
+            .schedule(
+                () -> {
+                  entry.isPollScheduled = false;
+                  entry.lastPollNanos = System.nanoTime();
+                  if (entry.equals(entries.get(entry.peer))) {
+                    requestFetch(entry.peer);
+                  }
+                },
+                Math.max(0, entry.pollIntervalNanos - idleNanos),
+                TimeUnit.NANOSECONDS);
   }
 
   /** Holds no summary if concurrent fetches have used up the budget. */
@@ -330,6 +470,6 @@ final class SummaryStore {
   }
 
   private static long countBytes(@Nullable DataSummary summary) {
-    return summary == null ? 0 : summary.getByteCount();
+    return summary == null ? 0 : summary.getHeapByteCount();
   }
 }

@@ -19,6 +19,8 @@ import org.peerquery.model.UnreachedReason;
  * remaining components to each page.
  */
 final class PagedJoin {
+  private static final int MIN_UNREAD_BATCH_SIZE = 8;
+
   private final Execution execution;
   private final JoinEvaluator evaluator;
   private final PageOrder order;
@@ -28,6 +30,9 @@ final class PagedJoin {
   private final List<Cursor> cursors = new ArrayList<>();
   private long minPageSize;
   private long fetchedRowCount;
+
+  /** How many of the peers that have given no row yet the next round asks. */
+  private long unreadBatchSize;
 
   /**
    * Takes the {@code state} in which the paged component is next, and adds results to {@code
@@ -46,6 +51,7 @@ final class PagedJoin {
     this.state = state;
     this.neededRowCount = neededRowCount;
     this.answerRows = answerRows;
+    this.unreadBatchSize = Math.max(MIN_UNREAD_BATCH_SIZE, neededRowCount / 2);
     this.minPageSize = Math.min(neededRowCount, execution.getLimits().minPageSize());
   }
 
@@ -55,8 +61,11 @@ final class PagedJoin {
     Filters filters = state.getFilters(order.component());
     List<PeerSubquery> subqueries = table.getPlan().subqueries();
     SourcedRows page = new SourcedRows();
+    // A join with further components can discard any number of rows.
+    int totalRowCount =
+        subqueries.size() > 1 && order.join().components().size() == 1 ? neededRowCount : 0;
     return CompletableFuture.allOf(
-            fetchPage(subqueries, null, computePageSize(subqueries.size()), page),
+            fetchPage(subqueries, null, computePageSize(subqueries.size()), totalRowCount, page),
             tables.loadDerivedRows(table, filters))
         .thenCompose(_ -> joinPage(table.getDerivedRows().copyMatches(filters, page)));
   }
@@ -86,12 +95,41 @@ final class PagedJoin {
     minPageSize = Math.min(4 * minPageSize, maxRowCount);
     SourcedRows page = new SourcedRows();
     List<CompletableFuture<Void>> requests = new ArrayList<>();
+    List<Cursor> unread = new ArrayList<>();
     for (Cursor cursor : behind) {
-      // The peer that is furthest behind may hold all the needed rows.
-      int pageSize = computePageSize(requests.isEmpty() ? 1 : behind.size());
-      requests.add(fetchPage(List.of(cursor.subquery()), cursor.lastRow(), pageSize, page));
+      if (cursor.lastRow() == null) {
+        unread.add(cursor);
+      } else {
+        // The peer that is furthest behind may hold all the needed rows.
+        int pageSize = computePageSize(requests.isEmpty() ? 1 : behind.size());
+        requests.add(fetchPage(List.of(cursor.subquery()), cursor.lastRow(), pageSize, 0, page));
+      }
+    }
+    if (!unread.isEmpty()) {
+      List<PeerSubquery> batch = takeUnreadBatch(unread);
+      requests.add(fetchPage(batch, null, computePageSize(batch.size()), 0, page));
     }
     return Execution.combineFutures(requests).thenCompose(_ -> joinPage(page));
+  }
+
+  /** Returns the peers with the first cutoffs, and keeps the cursors of the others. */
+  private List<PeerSubquery> takeUnreadBatch(List<Cursor> unread) {
+    boolean isDescending = order.componentKeys().getFirst().descending();
+    Comparator<Cursor> cutoffOrder =
+        (left, right) ->
+            RowOrder.compareCells(left.getNextValue(), right.getNextValue(), isDescending);
+    unread.sort(cutoffOrder);
+    Cursor last = unread.get((int) Math.min(unread.size(), unreadBatchSize) - 1);
+    unreadBatchSize = Math.min(4 * unreadBatchSize, Integer.MAX_VALUE);
+    List<PeerSubquery> batch = new ArrayList<>();
+    for (Cursor cursor : unread) {
+      if (cutoffOrder.compare(cursor, last) <= 0) {
+        batch.add(cursor.subquery());
+      } else {
+        cursors.add(cursor);
+      }
+    }
+    return batch;
   }
 
   private boolean canPrecede(Cursor cursor, Row answerRow) {
@@ -111,10 +149,11 @@ final class PagedJoin {
   }
 
   private CompletableFuture<Void> fetchPage(
-      List<PeerSubquery> subqueries, @Nullable Row after, int pageSize, SourcedRows page) {
-    // A join with further components can discard any number of rows.
-    int totalRowCount =
-        subqueries.size() > 1 && order.join().components().size() == 1 ? neededRowCount : 0;
+      List<PeerSubquery> subqueries,
+      @Nullable Row after,
+      int pageSize,
+      int totalRowCount,
+      SourcedRows page) {
     Selection selection =
         state
             .getFilters(order.component())
@@ -145,5 +184,9 @@ final class PagedJoin {
 
   /** {@code lastRow} is null only if a {@code cutoff} has left the first page empty. */
   private record Cursor(
-      PeerSubquery subquery, @Nullable Row lastRow, SubqueryResult.@Nullable Cutoff cutoff) {}
+      PeerSubquery subquery, @Nullable Row lastRow, SubqueryResult.@Nullable Cutoff cutoff) {
+    @Nullable Object getNextValue() {
+      return Objects.requireNonNull(cutoff).nextValue();
+    }
+  }
 }

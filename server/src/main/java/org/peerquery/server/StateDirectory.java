@@ -124,6 +124,10 @@ public record StateDirectory(Path path) {
     return path.resolve("mirrors");
   }
 
+  Path getFilterDirectory() {
+    return path.resolve("filters");
+  }
+
   Path getSnapshotDirectory() {
     return path.resolve("snapshots");
   }

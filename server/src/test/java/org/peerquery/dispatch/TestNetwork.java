@@ -157,7 +157,7 @@ public final class TestNetwork implements AutoCloseable {
     return new ScreeningDispatcher(
         transport.getEventLoop(),
         router,
-        new SummaryStore(transport, router, records, summaryBudget, counters),
+        new SummaryStore(transport, router, records, summaryBudget, null, counters),
         records,
         counters,
         _ -> false);

@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.record.SortRange;
@@ -40,6 +41,20 @@ public final class PageBound {
   @Nullable SortRange createRange() {
     Object lastValue = findLastValue();
     return lastValue == null ? null : new SortRange(key, lastValue);
+  }
+
+  public SortKey getKey() {
+    return key;
+  }
+
+  /** Returns whether the answer probably needs no row from {@code cutoff} on. */
+  public boolean excludesCutoff(SubqueryResult.Cutoff cutoff) {
+    return RowOrder.compareCells(findLastValue(), cutoff.nextValue(), key.descending()) < 0;
+  }
+
+  /** Counts the rows so far that have a value in the leading sort column. */
+  public synchronized int getRowCount() {
+    return firstRows.size();
   }
 
   private synchronized @Nullable Object findLastValue() {

@@ -9,8 +9,8 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.storage.summary.StateChange;
 
 /** Evaluates subqueries on the member's own database. */
@@ -46,8 +46,8 @@ public interface SubqueryEvaluator {
     listener.accept(null);
   }
 
-  /** Asks for a filter of {@code semiJoin} in later summaries. Does not block. */
-  default void requestFilter(SemiJoin semiJoin) {}
+  /** Asks for the filter of {@code definition} in later summaries. Does not block. */
+  default void requestFilter(FilterDefinition definition) {}
 
   /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
   record Task(

@@ -32,6 +32,7 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueType;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.config.PeerConfig;
@@ -43,7 +44,6 @@ import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
 import org.peerquery.wire.PackedValues;
@@ -63,7 +63,7 @@ public final class Snapshot implements SubqueryEvaluator {
   private final Path file;
   private final SnapshotProto.SnapshotMetadata metadata;
   private final Layout layout;
-  private final SemiJoinFilters filters;
+  private final RequestedFilters filters;
   private volatile long byteCount;
   private final EvaluatorCounters counters;
 
@@ -125,8 +125,8 @@ public final class Snapshot implements SubqueryEvaluator {
       }
       layout = LayoutCodec.decodeLayout(metadata.getLayout());
       filters =
-          new SemiJoinFilters(
-              file, layout, metadata, connection.readSummary(), SemiJoinFilters.SHARED_EXECUTOR);
+          new RequestedFilters(
+              file, layout, metadata, connection.readSummary(), RequestedFilters.SHARED_EXECUTOR);
       for (int index = 0; index < layout.tables().size(); index++) {
         addIncompleteColumns(connection, index);
       }
@@ -404,10 +404,10 @@ public final class Snapshot implements SubqueryEvaluator {
   }
 
   @Override
-  public void requestFilter(SemiJoin semiJoin) {
+  public void requestFilter(FilterDefinition definition) {
     // All filters of a summary must have the spellings of one tokenizer.
     if (!isDamaged && hasPageChecksums && hasCurrentTokenizer()) {
-      filters.requestFilter(semiJoin);
+      filters.requestFilter(definition);
     }
   }
 
@@ -548,6 +548,7 @@ public final class Snapshot implements SubqueryEvaluator {
 
   /** Fails the running subqueries and all later ones. */
   void closeEvaluator() {
+    filters.cancelBuilds();
     DatabaseEvaluator closing;
     synchronized (this) {
       isClosed = true;

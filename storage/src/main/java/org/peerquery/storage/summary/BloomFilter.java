@@ -2,7 +2,6 @@ package org.peerquery.storage.summary;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -18,11 +17,9 @@ import org.peerquery.wire.Messages;
  * the order of the words. The same entries of their {@linkplain Words spellings} decide {@code
  * MATCH}. All bits of an entry lie in one word, so a test touches one cache line. Immutable.
  */
-final class BloomFilter {
+final class BloomFilter implements SummaryFilter {
+  /** The limit on a filter that is built on the heap. It is also the previous release's. */
   private static final int MAX_WORDS = 1 << 18;
-
-  /** The unit of a {@link SummaryTransfer}. It is part of the protocol, as its hash is. */
-  static final int BLOCK_WORDS = 256;
 
   /** Bit n is set if the prefixes of n characters are entries. */
   private static final long PREFIX_LENGTHS = 1 << 3 | 1 << 5 | 1 << 8;
@@ -51,26 +48,8 @@ final class BloomFilter {
 
     /** Returns false once the largest filter would be too full to be of use. */
     boolean addValue(Object value) {
-      addEntry(hashValue(value));
-      if (value instanceof String text) {
-        visitWords(text, true, true, this::addEntry);
-        if (!isOwnSpelling(text)) {
-          Words.spellText(text)
-              .forEach(spelling -> visitWords(spelling, true, true, this::addEntry));
-        }
-      }
+      visitEntries(value, this::addEntry);
       return entryCount <= MAX_WORDS * MAX_ENTRIES_PER_WORD;
-    }
-
-    /** Returns whether the spelling of {@code text} would add no entry. */
-    private static boolean isOwnSpelling(String text) {
-      for (int index = 0; index < text.length(); index++) {
-        char character = text.charAt(index);
-        if (character > 'z' || (character > 'Z' && character < 'a')) {
-          return false;
-        }
-      }
-      return true;
     }
 
     BloomFilter createFilter() {
@@ -78,9 +57,9 @@ final class BloomFilter {
       while (wordCount < MAX_WORDS && wordCount * TARGET_ENTRIES_PER_WORD < entryCount) {
         wordCount *= 2;
       }
-      BloomFilter filter = new BloomFilter(new long[wordCount]);
-      hashes.build().forEach(filter::addHash);
-      return filter;
+      ByteBuffer words = ByteBuffer.allocate(wordCount * Long.BYTES);
+      hashes.build().forEach(hash -> addHash(words, hash));
+      return new BloomFilter(new FilterWords(words));
     }
 
     boolean areContainedIn(BloomFilter filter) {
@@ -97,82 +76,63 @@ final class BloomFilter {
     }
   }
 
-  private final long[] words;
-  private volatile @Nullable List<Long> blockHashes;
+  private final FilterWords words;
 
-  /** Takes ownership of {@code words}, which must not change after the first use. */
-  BloomFilter(long[] words) {
+  BloomFilter(FilterWords words) {
+    if (Integer.bitCount(words.getWordCount()) != 1) {
+      throw Messages.createError("a value filter has " + words.getWordCount() + " words");
+    }
     this.words = words;
   }
 
   static BloomFilter decodeFilter(ByteString bytes) {
-    long[] words = new long[checkWordCount(bytes.size() / Long.BYTES)];
-    bytes.asReadOnlyByteBuffer().asLongBuffer().get(words);
-    return new BloomFilter(words);
-  }
-
-  static int checkWordCount(int wordCount) {
-    if (wordCount < 1 || wordCount > MAX_WORDS || Integer.bitCount(wordCount) != 1) {
-      throw Messages.createError("invalid value filter length of " + wordCount + " words");
-    }
-    return wordCount;
+    return new BloomFilter(new FilterWords(ByteBuffer.wrap(bytes.toByteArray())));
   }
 
   /** Returns a copy that also has {@code values}, or null if a new filter would be much better. */
   @Nullable BloomFilter withValues(List<Object> values) {
     Entries entries = new Entries();
     values.forEach(entries::addValue);
-    BloomFilter copy = new BloomFilter(words.clone());
-    entries.hashes.build().forEach(copy::addHash);
+    ByteBuffer copy = ByteBuffer.allocate(words.getByteCount()).put(words.getBytes()).flip();
+    entries.hashes.build().forEach(hash -> addHash(copy, hash));
+    double maxDensity = words.getWordCount() < MAX_WORDS ? MAX_DENSITY : MAX_DENSITY_AT_MAX_WORDS;
+    return computeDensity(copy) <= maxDensity ? new BloomFilter(new FilterWords(copy)) : null;
+  }
+
+  /**
+   * Halves the filter in {@code words} as long as it stays selective, and sets their limit. Returns
+   * false if it is too full to be of use.
+   */
+  static boolean shrinkWords(ByteBuffer words) {
+    double density = computeDensity(words);
+    while (words.limit() > Long.BYTES && 1 - (1 - density) * (1 - density) <= MAX_DENSITY) {
+      int half = words.limit() / 2;
+      for (int offset = 0; offset < half; offset += Long.BYTES) {
+        words.putLong(offset, words.getLong(offset) | words.getLong(half + offset));
+      }
+      density = computeDensity(words.limit(half));
+    }
+    return density <= MAX_DENSITY_AT_MAX_WORDS;
+  }
+
+  private static double computeDensity(ByteBuffer words) {
     long bitCount = 0;
-    for (long word : copy.words) {
-      bitCount += Long.bitCount(word);
+    for (int offset = 0; offset < words.limit(); offset += Long.BYTES) {
+      bitCount += Long.bitCount(words.getLong(offset));
     }
-    double maxDensity = words.length < MAX_WORDS ? MAX_DENSITY : MAX_DENSITY_AT_MAX_WORDS;
-    return bitCount <= maxDensity * Long.SIZE * words.length ? copy : null;
+    return bitCount / ((double) Byte.SIZE * words.limit());
   }
 
-  int getWordCount() {
-    return words.length;
-  }
-
-  LongBuffer getBlock(int blockIndex) {
-    return LongBuffer.wrap(words, blockIndex * BLOCK_WORDS, Math.min(BLOCK_WORDS, words.length))
-        .asReadOnlyBuffer();
-  }
-
-  List<Long> getBlockHashes() {
-    List<Long> hashes = blockHashes;
-    if (hashes == null) {
-      hashes =
-          IntStream.range(0, Math.ceilDiv(words.length, BLOCK_WORDS))
-              .mapToObj(blockIndex -> hashBlock(words, blockIndex))
-              .toList();
-      blockHashes = hashes;
-    }
-    return hashes;
-  }
-
-  static long hashBlock(long[] words, int blockIndex) {
-    long hash = 1;
-    int start = blockIndex * BLOCK_WORDS;
-    for (int index = start; index < Math.min(start + BLOCK_WORDS, words.length); index++) {
-      hash = mixHash(hash ^ words[index]) + 1;
-    }
-    return hash;
+  @Override
+  public FilterWords getWords() {
+    return words;
   }
 
   ByteString encodeFilter() {
-    byte[] bytes = new byte[getByteCount()];
-    ByteBuffer.wrap(bytes).asLongBuffer().put(words);
-    return Messages.wrapBytes(bytes);
+    return ByteString.copyFrom(words.getBytes());
   }
 
-  int getByteCount() {
-    return words.length * Long.BYTES;
-  }
-
-  boolean mayContainAll(int[] hashes) {
+  boolean mayContainAll(int... hashes) {
     for (int hash : hashes) {
       if (!mayContain(mixHash(hash))) {
         return false;
@@ -189,6 +149,28 @@ final class BloomFilter {
       }
     }
     return -1;
+  }
+
+  /** Visits the hash of each entry that {@code value} gives a filter. They can repeat. */
+  static void visitEntries(Object value, IntConsumer visitor) {
+    visitor.accept(hashValue(value));
+    if (value instanceof String text) {
+      visitWords(text, true, true, visitor);
+      if (!isOwnSpelling(text)) {
+        Words.spellText(text).forEach(spelling -> visitWords(spelling, true, true, visitor));
+      }
+    }
+  }
+
+  /** Returns whether the spelling of {@code text} would add no entry. */
+  private static boolean isOwnSpelling(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character > 'z' || (character > 'Z' && character < 'a')) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -227,14 +209,23 @@ final class BloomFilter {
     return Values.computePortableHash(value);
   }
 
-  private void addHash(int hash) {
+  /** Returns the only entry that the {@code values} of several columns give a filter. */
+  static int hashTuple(List<Object> values) {
+    long hash = 0;
+    for (Object value : values) {
+      hash = mixHash(hash + hashValue(value));
+    }
+    return (int) hash;
+  }
+
+  static void addHash(ByteBuffer words, int hash) {
     long mixed = mixHash(hash);
-    int index = (int) mixed & (words.length - 1);
-    words[index] |= selectBits(mixed);
+    int offset = ((int) mixed * Long.BYTES) & (words.limit() - 1);
+    words.putLong(offset, words.getLong(offset) | selectBits(mixed));
   }
 
   private boolean mayContain(long mixed) {
-    return (selectBits(mixed) & ~words[(int) mixed & (words.length - 1)]) == 0;
+    return (selectBits(mixed) & ~words.getWord((int) mixed & (words.getWordCount() - 1))) == 0;
   }
 
   static long mixHash(long hash) {

@@ -3,17 +3,23 @@ package org.peerquery.storage.summary;
 import static org.peerquery.wire.Messages.checkIndex;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Words;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
 import org.peerquery.proto.SummaryProto;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.wire.Messages;
@@ -25,52 +31,66 @@ import org.peerquery.wire.Messages;
 public final class DataSummary {
   static final int MAX_FILTERS = 256;
 
-  private final long stateId;
+  /**
+   * {@code hasSpellings} tells whether the filters hold the spellings that this JVM gives words.
+   */
+  private record Header(
+      long stateId,
+      long fingerprint,
+      boolean hasRepeatableResults,
+      boolean hasSpellings,
+      int periodRevision) {}
+
+  /**
+   * The filters that a snapshot's replica has built on request.
+   *
+   * @param filters in the order of their addition
+   * @param filtersByColumn those that are of a whole column, by its key
+   * @param isBuilding whether the replica is building more
+   */
+  private record Requested(
+      Map<FilterDefinition, SummaryFilter> filters,
+      Map<Long, BloomFilter> filtersByColumn,
+      boolean isBuilding) {
+    static final Requested NONE = new Requested(Map.of(), Map.of(), false);
+  }
+
+  private final Header header;
   private final SubqueryResult emptyResult;
-  private final long fingerprint;
-  private final boolean hasRepeatableResults;
-
-  /** Whether the filters hold the spellings that this JVM gives words. */
-  private final boolean hasSpellings;
-
-  private final int periodRevision;
 
   /** The column of each filter: its table's index in the high half, and its own in the low half. */
   private final long[] keys;
 
   private final BloomFilter[] filters;
+  private final Requested requested;
   private final LongConsumer missingFilterListener;
 
   private DataSummary(
-      long stateId,
-      long fingerprint,
-      boolean hasRepeatableResults,
-      boolean hasSpellings,
-      int periodRevision,
+      Header header,
       long[] keys,
       BloomFilter[] filters,
+      Requested requested,
       LongConsumer missingFilterListener) {
-    this.stateId = stateId;
-    this.emptyResult = SubqueryResult.EMPTY.withStateId(stateId);
-    this.fingerprint = fingerprint;
-    this.hasRepeatableResults = hasRepeatableResults;
-    this.hasSpellings = hasSpellings;
-    this.periodRevision = periodRevision;
+    this.header = header;
+    this.emptyResult = SubqueryResult.EMPTY.withStateId(header.stateId);
     this.keys = keys;
     this.filters = filters;
+    this.requested = requested;
     this.missingFilterListener = missingFilterListener;
   }
 
   /** {@code missingFilterListener} receives the key of each column whose filter a test lacks. */
   static DataSummary createEmpty(long stateId, Schema schema, LongConsumer missingFilterListener) {
     return new DataSummary(
-        stateId,
-        schema.fingerprint(),
-        schema.tables().stream().noneMatch(PublishedTable::isVolatile),
-        /* hasSpellings= */ true,
-        Messages.PERIOD_REVISION,
+        new Header(
+            stateId,
+            schema.fingerprint(),
+            schema.tables().stream().noneMatch(PublishedTable::isVolatile),
+            /* hasSpellings= */ true,
+            Messages.PERIOD_REVISION),
         new long[0],
         new BloomFilter[0],
+        Requested.NONE,
         missingFilterListener);
   }
 
@@ -87,16 +107,19 @@ public final class DataSummary {
       filters[index] = BloomFilter.decodeFilter(summary.getFilters(index).getBits());
     }
     return new DataSummary(
-        summary.getStateId(),
-        summary.getLayoutFingerprint(),
-        summary.getHasRepeatableResults(),
-        summary.getSpellingVersion().equals(Words.VERSION),
-        summary.getPeriodRevision(),
+        new Header(
+            summary.getStateId(),
+            summary.getLayoutFingerprint(),
+            summary.getHasRepeatableResults(),
+            summary.getSpellingVersion().equals(Words.VERSION),
+            summary.getPeriodRevision()),
         keys,
         filters,
+        Requested.NONE,
         missingFilterListener);
   }
 
+  /** Omits the requested filters. */
   public SummaryProto.DataSummary toProto() {
     SummaryProto.DataSummary.Builder summary = encodeHeader();
     visitFilters(
@@ -109,12 +132,12 @@ public final class DataSummary {
    * PublishedTable#isVolatile volatile} table rules out.
    */
   public boolean hasRepeatableResults() {
-    return hasRepeatableResults;
+    return header.hasRepeatableResults;
   }
 
   /** Returns the {@code SubqueryResult.stateId} of the version. */
   public long getStateId() {
-    return stateId;
+    return header.stateId;
   }
 
   /**
@@ -122,12 +145,12 @@ public final class DataSummary {
    * in which filters they have share it.
    */
   public long getId() {
-    long id = stateId ^ BloomFilter.mixHash(fingerprint);
+    long id = header.stateId ^ BloomFilter.mixHash(header.fingerprint);
     return id == 0 ? 1 : id;
   }
 
   public boolean hasPeriods() {
-    return periodRevision >= Messages.PERIOD_REVISION;
+    return header.periodRevision >= Messages.PERIOD_REVISION;
   }
 
   /** Returns whether the filters may lack a period that this release reads in {@code layout}. */
@@ -148,7 +171,17 @@ public final class DataSummary {
   }
 
   public long getByteCount() {
-    return Arrays.stream(filters).mapToLong(BloomFilter::getByteCount).sum();
+    return streamWords().mapToLong(FilterWords::getByteCount).sum();
+  }
+
+  /** Counts the bytes of the filters that map no file. */
+  public long getHeapByteCount() {
+    return streamWords().mapToLong(FilterWords::getHeapByteCount).sum();
+  }
+
+  private Stream<FilterWords> streamWords() {
+    return Stream.concat(Arrays.stream(filters), requested.filters.values().stream())
+        .map(SummaryFilter::getWords);
   }
 
   /** Returns true only if {@code subquery} has no row in {@code selection}. */
@@ -162,19 +195,11 @@ public final class DataSummary {
   }
 
   long getFingerprint() {
-    return fingerprint;
+    return header.fingerprint;
   }
 
   DataSummary withFiltersOf(DataSummary other) {
-    return new DataSummary(
-        stateId,
-        fingerprint,
-        hasRepeatableResults,
-        hasSpellings,
-        periodRevision,
-        other.keys,
-        other.filters,
-        missingFilterListener);
+    return new DataSummary(header, other.keys, other.filters, requested, missingFilterListener);
   }
 
   DataSummary withFilter(long key, BloomFilter filter) {
@@ -185,26 +210,61 @@ public final class DataSummary {
     BloomFilter[] newFilters = Arrays.copyOf(filters, keys.length + 1);
     newKeys[keys.length] = key;
     newFilters[keys.length] = filter;
-    return new DataSummary(
-        stateId,
-        fingerprint,
-        hasRepeatableResults,
-        hasSpellings,
-        periodRevision,
-        newKeys,
-        newFilters,
-        missingFilterListener);
+    return new DataSummary(header, newKeys, newFilters, requested, missingFilterListener);
+  }
+
+  public DataSummary withFilter(FilterDefinition definition, SummaryFilter filter) {
+    return withFilters(Map.of(definition, filter));
+  }
+
+  DataSummary withFilters(Map<FilterDefinition, SummaryFilter> added) {
+    Map<FilterDefinition, SummaryFilter> all = new LinkedHashMap<>(requested.filters);
+    Map<Long, BloomFilter> byColumn = new HashMap<>(requested.filtersByColumn);
+    all.putAll(added);
+    added.forEach(
+        (definition, filter) -> {
+          ColumnId column = filter instanceof BloomFilter ? definition.findColumn() : null;
+          if (column != null) {
+            byColumn.put(
+                createKey(column.tableIndex(), column.columnIndex()), (BloomFilter) filter);
+          }
+        });
+    return withRequested(new Requested(all, byColumn, requested.isBuilding));
+  }
+
+  public DataSummary withBuilding(boolean isBuilding) {
+    return withRequested(new Requested(requested.filters, requested.filtersByColumn, isBuilding));
+  }
+
+  private DataSummary withRequested(Requested next) {
+    return new DataSummary(header, keys, filters, next, missingFilterListener);
+  }
+
+  /** Returns whether the replica was still building a requested filter. */
+  public boolean isBuilding() {
+    return requested.isBuilding;
+  }
+
+  /** Returns whether the filters of {@code other} also hold for this summary. */
+  boolean hasHeaderOf(DataSummary other) {
+    return header.equals(other.header);
   }
 
   SummaryProto.DataSummary.Builder encodeHeader() {
     return SummaryProto.DataSummary.newBuilder()
-        .setStateId(stateId)
-        .setLayoutFingerprint(fingerprint)
-        .setHasRepeatableResults(hasRepeatableResults)
-        .setPeriodRevision(periodRevision)
-        .setSpellingVersion(hasSpellings ? Words.VERSION : "");
+        .setStateId(header.stateId)
+        .setLayoutFingerprint(header.fingerprint)
+        .setHasRepeatableResults(header.hasRepeatableResults)
+        .setPeriodRevision(header.periodRevision)
+        .setSpellingVersion(header.hasSpellings ? Words.VERSION : "");
   }
 
+  /** Returns a map not to be modified. */
+  Map<FilterDefinition, SummaryFilter> getRequestedFilters() {
+    return requested.filters;
+  }
+
+  /** Omits the requested filters. */
   void visitFilters(BiConsumer<Long, BloomFilter> visitor) {
     for (int index = 0; index < keys.length; index++) {
       visitor.accept(keys[index], filters[index]);
@@ -215,13 +275,29 @@ public final class DataSummary {
     return findFilter(createKey(tableIndex, column)) != null;
   }
 
+  public boolean hasFilter(FilterDefinition definition) {
+    ColumnId column = definition.findColumn();
+    return column == null
+        ? findFilter(definition) != null
+        : hasFilter(column.tableIndex(), column.columnIndex());
+  }
+
+  @Nullable SummaryFilter findFilter(FilterDefinition definition) {
+    return requested.filters.get(definition);
+  }
+
   @Nullable BloomFilter findFilter(long key) {
     for (int index = 0; index < keys.length; index++) {
       if (keys[index] == key) {
         return filters[index];
       }
     }
-    return null;
+    return requested.filtersByColumn.get(key);
+  }
+
+  /** Returns the definition of the filter of the column with {@code key}. */
+  public static FilterDefinition defineFilter(long key) {
+    return FilterDefinition.ofColumn((int) (key >>> Integer.SIZE), (int) key);
   }
 
   static long createKey(int tableIndex, int column) {
@@ -229,7 +305,7 @@ public final class DataSummary {
   }
 
   boolean hasSpellings() {
-    return hasSpellings;
+    return header.hasSpellings;
   }
 
   void recordMissingFilter(long key) {

@@ -32,6 +32,14 @@ final class DomainProbe {
       }
       return false;
     }
+
+    int findSpan(DatedValues filter) {
+      int span = DateSpan.EMPTY;
+      for (int[] hashes : alternatives) {
+        span = DateSpan.uniteSpans(span, filter.findCommonSpan(hashes));
+      }
+      return span;
+    }
   }
 
   private final int[] literalHashes;
@@ -68,6 +76,15 @@ final class DomainProbe {
             : domain.intervals().stream().map(DomainProbe::hashInterval).toArray(Condition[]::new);
   }
 
+  /** Creates the probe of a filter of several columns, for one tuple of their {@code values}. */
+  DomainProbe(List<Object> values) {
+    isApplicable = true;
+    literalHashes = new int[0];
+    words = new Condition[0];
+    points = new long[] {BloomFilter.mixHash(BloomFilter.hashTuple(values))};
+    intervals = words;
+  }
+
   /** Returns whether a filter could exclude the domain. */
   boolean isApplicable() {
     return isApplicable;
@@ -93,6 +110,21 @@ final class DomainProbe {
       }
     }
     return !filter.mayContainAll(literalHashes) || findNextInterval(filter, 0) < 0;
+  }
+
+  /** Returns a {@link DateSpan} that has the dates of all records with a value in the domain. */
+  int findSpan(DatedValues filter, boolean hasSpellings) {
+    int span = DateSpan.EMPTY;
+    for (int index = 0; points != null && index < points.length; index++) {
+      span = DateSpan.uniteSpans(span, filter.findSpan(points[index]));
+    }
+    for (Condition interval : intervals) {
+      span = DateSpan.uniteSpans(span, interval.findSpan(filter));
+    }
+    for (int index = 0; hasSpellings && index < words.length; index++) {
+      span = DateSpan.intersectSpans(span, words[index].findSpan(filter));
+    }
+    return DateSpan.intersectSpans(span, filter.findCommonSpan(literalHashes));
   }
 
   /** Sets in {@code indexes} each interval that may hold a value of {@code filter}. */

@@ -61,17 +61,6 @@ public final class SummaryBuilder {
     }
   }
 
-  /**
-   * Returns {@code summary} with a filter of the {@code values} of {@code semiJoin}, if that fits.
-   */
-  public static DataSummary addSemiJoinFilter(
-      DataSummary summary, SemiJoin semiJoin, ValueReader values) throws SQLException {
-    BloomFilter filter = buildFilter(values);
-    return filter == null || summary.getByteCount() + filter.getByteCount() > MAX_SUMMARY_BYTES
-        ? summary
-        : summary.withFilter(semiJoin.computeKey(), filter);
-  }
-
   /** Returns whether {@code summary} has a filter of the column that admits all {@code values}. */
   public static boolean verifyFilter(
       DataSummary summary, int tableIndex, int column, ValueReader values) throws SQLException {

@@ -72,13 +72,14 @@ class DataSummaryTest {
     DataSummary before = createNumberSummary(100_000);
     DataSummary after = createNumberSummary(100_003);
     SummaryTransfer first =
-        new SummaryTransfer(SummaryTransfer.createOutline(before), null, _ -> {});
+        new SummaryTransfer(SummaryTransfer.createOutline(before), null, null, "bonn", _ -> {});
     assertThat(runTransfer(first, before)).isEqualTo(before.getByteCount());
     SummaryTransfer second =
-        new SummaryTransfer(SummaryTransfer.createOutline(after), first.getSummary(), _ -> {});
-    assertThat(runTransfer(second, after)).isBetween(1L, 3L * BloomFilter.BLOCK_WORDS * Long.BYTES);
-    assertThat(first.getSummary().toProto()).isEqualTo(before.toProto());
-    assertThat(second.getSummary().toProto()).isEqualTo(after.toProto());
+        new SummaryTransfer(
+            SummaryTransfer.createOutline(after), first.finishSummary(), null, "bonn", _ -> {});
+    assertThat(runTransfer(second, after)).isBetween(1L, 3L * FilterWords.BLOCK_BYTES);
+    assertSameFilters(first.finishSummary(), before);
+    assertSameFilters(second.finishSummary(), after);
   }
 
   @Test
@@ -87,7 +88,8 @@ class DataSummaryTest {
     assertThatThrownBy(
             () ->
                 runTransfer(
-                    new SummaryTransfer(outline, null, _ -> {}), createNumberSummary(1_001)))
+                    new SummaryTransfer(outline, null, null, "bonn", _ -> {}),
+                    createNumberSummary(1_001)))
         .isInstanceOf(PeerQueryException.class);
     DataSummary summary = createNumberSummary(1_000);
     ByteFuzzer.fuzzMutations(
@@ -95,12 +97,22 @@ class DataSummaryTest {
         bytes ->
             runTransfer(
                 new SummaryTransfer(
-                    parseMessage(SummaryProto.Outline.parser(), bytes), summary, _ -> {}),
+                    parseMessage(SummaryProto.Outline.parser(), bytes),
+                    summary,
+                    null,
+                    "bonn",
+                    _ -> {}),
                 summary));
   }
 
+  static void assertSameFilters(DataSummary actual, DataSummary expected) {
+    assertThat(actual.hasHeaderOf(expected)).isTrue();
+    assertThat(actual.toProto().getFiltersList())
+        .containsExactlyInAnyOrderElementsOf(expected.toProto().getFiltersList());
+  }
+
   /** Returns the number of bytes transferred. */
-  private static long runTransfer(SummaryTransfer transfer, DataSummary source) {
+  static long runTransfer(SummaryTransfer transfer, DataSummary source) {
     long byteCount = 0;
     while (!transfer.listNextBlocks().isEmpty()) {
       byte[] blocks = SummaryTransfer.readBlocks(source, transfer.listNextBlocks());
@@ -110,7 +122,7 @@ class DataSummaryTest {
     return byteCount;
   }
 
-  private static DataSummary createNumberSummary(int valueCount) {
+  static DataSummary createNumberSummary(int valueCount) {
     return DataSummary.createEmpty(valueCount, Schema.UNKNOWN, _ -> {})
         .withFilter(0, createFilter(LongStream.range(0, valueCount).boxed()))
         .withFilter(1, createFilter(Stream.of("Goethe")));

@@ -12,9 +12,8 @@ import java.sql.Connection;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,24 +30,25 @@ import org.peerquery.logic.Term;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
-import org.peerquery.proto.SummaryProto;
+import org.peerquery.record.FilterDefinition;
 import org.peerquery.record.RecordFactor;
 import org.peerquery.record.RecordFeature;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSchema;
+import org.peerquery.record.RecordSet;
 import org.peerquery.storage.RandomGoals;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.summary.FetchScreen;
 import org.peerquery.storage.summary.RequestScreen;
-import org.peerquery.storage.summary.SemiJoin;
-import org.peerquery.storage.summary.SemiJoinScreen;
 
-class SemiJoinFiltersTest {
+class RequestedFiltersTest {
   /** In each of three layouts, Kant has written to Herder. */
   private static final String SCHEMA_SQL =
       """
@@ -66,6 +66,8 @@ class SemiJoinFiltersTest {
   private static final int ROW = 4;
 
   private static final Atom PERSON = createAtom(0, 0, 1);
+
+  private record PlannedFetch(RecordPlan plan, RecordFetch fetch) {}
 
   @TempDir Path directory;
 
@@ -90,23 +92,25 @@ class SemiJoinFiltersTest {
   void invalidAndSurplusRequestsGetNoFilter() throws Exception {
     try (SnapshotStore store = openStore()) {
       Snapshot snapshot = exportLetters(store);
-      SemiJoinFilters filters = createSynchronousFilters(snapshot);
-      filters.requestFilter(new SemiJoin(ByteString.copyFromUtf8("invalid")));
-      for (int column = 2; column <= SemiJoin.MAX_COUNT; column++) {
-        filters.requestFilter(projectColumn(column));
+      RequestedFilters filters = createSynchronousFilters(snapshot);
+      filters.requestFilter(FilterDefinition.decodeDefinition(ByteString.EMPTY));
+      for (int column = 2; column <= FilterDefinition.MAX_COUNT; column++) {
+        filters.requestFilter(FilterDefinition.ofColumn(0, column));
       }
-      filters.requestFilter(projectColumn(0));
-      assertThat(filters.getSummary()).isSameAs(snapshot.getSummary());
+      // A local column has no filter in the file.
+      FilterDefinition valid = FilterDefinition.ofColumn(0, 1);
+      filters.requestFilter(valid);
+      assertThat(filters.getSummary().getByteCount())
+          .isEqualTo(snapshot.getSummary().getByteCount());
+      assertThat(filters.getSummary().isBuilding()).isFalse();
 
-      snapshot.requestFilter(projectColumn(0));
-      waitUntil(
-          "the valid request has a filter",
-          () -> snapshot.getSummary().getByteCount() > filters.getSummary().getByteCount());
+      snapshot.requestFilter(valid);
+      waitUntil("the valid request has a filter", () -> snapshot.getSummary().hasFilter(0, 1));
     }
   }
 
   @Test
-  void screenedFetchesOfRandomRowsAreEmpty() throws Exception {
+  void screenedFetchesOfRandomRowsGiveNoRow() throws Exception {
     for (String table : List.of("one", "other")) {
       SqliteFixture.executeSql(
           directory,
@@ -132,10 +136,17 @@ class SemiJoinFiltersTest {
           for (String text : RandomGoals.TEXTS) {
             Domain domain =
                 Domain.ofPoints(List.of(Normalizer.normalize(text, Normalizer.Form.NFC)));
-            RecordFetch fetch = createFetch(snapshot, atoms, constant, domain);
+            PlannedFetch fetch = createFetch(snapshot, atoms, constant, domain);
             if (isExcluded(snapshot, fetch)) {
-              assertThat(fetchRows(snapshot, fetch))
-                  .isEqualTo(snapshot.getSummary().getEmptyResult());
+              SubqueryResult result =
+                  RecordEvaluation.evaluateRecords(
+                      fetch.plan(),
+                      List.of(fetch.fetch()),
+                      List.of(fetchRecords(snapshot, fetch.fetch())),
+                      Subqueries.selectDomain(0, domain),
+                      null,
+                      Deadline.afterMillis(30_000));
+              assertThat(Objects.requireNonNull(result).rows()).isEmpty();
               excludedCount++;
             }
           }
@@ -145,7 +156,7 @@ class SemiJoinFiltersTest {
     assertThat(excludedCount).isPositive();
   }
 
-  private static SubqueryResult fetchRows(Snapshot snapshot, RecordFetch fetch) {
+  private static RecordSet fetchRecords(Snapshot snapshot, RecordFetch fetch) {
     RecordRequest request = fetch.createRequest();
     Selection selection = Subqueries.selectAll().withFilters(request.getFilters());
     CompletableFuture<SubqueryResult> result = new CompletableFuture<>();
@@ -153,7 +164,8 @@ class SemiJoinFiltersTest {
         List.of(
             new Task(1, "asker", request.getSubquery(), selection, Deadline.afterMillis(30_000))),
         completions -> result.complete(completions.getFirst().getResultWithState()));
-    return result.join();
+    assertThat(result.join().failure()).isNull();
+    return request.readRecords(result.join().rows());
   }
 
   /** Returns the names that the filters do not exclude, as values and as words alike. */
@@ -174,7 +186,7 @@ class SemiJoinFiltersTest {
   }
 
   /** The first of {@code atoms} is the anchor. */
-  private static RecordFetch createFetch(
+  private static PlannedFetch createFetch(
       Snapshot snapshot, List<Atom> atoms, @Nullable String constant, Domain domain) {
     RecordSchema schema =
         new RecordSchema(
@@ -194,46 +206,41 @@ class SemiJoinFiltersTest {
             List.of(
                 new RecordFeature.Cell(
                     0, new Output(0, new Term.Variable(0), List.of()), new int[] {0})));
-    return new RecordPlan(
+    RecordPlan plan =
+        new RecordPlan(
             schema,
             1,
             new BitSet(),
             List.of(feature),
             List.of(new int[] {0}),
-            _ -> MappingPath.Empty.INSTANCE)
-        .listFetches(List.of(new Selection.Filter(0, domain)), (_, _, _) -> false)
-        .getFirst();
+            _ -> MappingPath.Empty.INSTANCE);
+    return new PlannedFetch(
+        plan,
+        plan.listFetches(List.of(new Selection.Filter(0, domain)), (_, _, _) -> false).getFirst());
   }
 
-  /** Builds the filters that the screen reports as missing, until none is. */
-  private static boolean isExcluded(Snapshot snapshot, RecordFetch fetch) {
-    SemiJoinFilters filters = createSynchronousFilters(snapshot);
+  /** Builds the filters that the screen reports as missing. */
+  private static boolean isExcluded(Snapshot snapshot, PlannedFetch planned) {
+    RequestedFilters filters = createSynchronousFilters(snapshot);
     RequestScreen request = new RequestScreen(List.of());
-    for (int round = 0; round < SemiJoin.MAX_COUNT; round++) {
-      Map<SemiJoin, Integer> missingFilters = new HashMap<>();
-      boolean isEmpty =
-          new SemiJoinScreen(request, filters.getSummary(), missingFilters).excludesFetch(fetch);
-      if (isEmpty || missingFilters.isEmpty()) {
-        return isEmpty;
-      }
-      missingFilters.keySet().forEach(filters::requestFilter);
-    }
-    throw new AssertionError("a requested filter was not built");
+    FetchScreen first =
+        new FetchScreen(request, filters.getSummary(), planned.plan(), planned.fetch());
+    assertThat(first.excludesFetch()).isFalse();
+    first.listMissingValueFilters().forEach(filters::requestFilter);
+    FetchScreen second =
+        new FetchScreen(request, filters.getSummary(), planned.plan(), planned.fetch());
+    boolean isExcluded = second.excludesFetch();
+    assertThat(second.listMissingValueFilters()).isEmpty();
+    return isExcluded;
   }
 
-  private static SemiJoinFilters createSynchronousFilters(Snapshot snapshot) {
-    return new SemiJoinFilters(
+  private static RequestedFilters createSynchronousFilters(Snapshot snapshot) {
+    return new RequestedFilters(
         snapshot.getFile(),
         snapshot.getLayout(),
         snapshot.getMetadata(),
         snapshot.getSummary(),
         Runnable::run);
-  }
-
-  private static SemiJoin projectColumn(int column) {
-    var source = SummaryProto.SemiJoin.Projection.newBuilder().setColumn(column);
-    return new SemiJoin(
-        SummaryProto.SemiJoin.newBuilder().setSource(source).build().toByteString());
   }
 
   private Snapshot exportLetters(SnapshotStore store) throws Exception {

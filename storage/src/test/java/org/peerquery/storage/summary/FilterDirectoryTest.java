@@ -1,0 +1,127 @@
+package org.peerquery.storage.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.summary.DataSummaryTest.assertSameFilters;
+import static org.peerquery.storage.summary.DataSummaryTest.createNumberSummary;
+import static org.peerquery.storage.summary.DataSummaryTest.runTransfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each transfer uses a new {@link FilterDirectory}, as a restarted coordinator does. */
+class FilterDirectoryTest {
+  private static final DataSummary BEFORE = createNumberSummary(100_000);
+  private static final DataSummary AFTER = createNumberSummary(100_003);
+  private static final long SMALL_FILTER_BYTES = 2 * Long.BYTES;
+
+  @TempDir Path directory;
+
+  @Test
+  void restartTransfersOnlyChangedBlocksAndDeletesTheEarlierFile() throws IOException {
+    assertThat(copySummary(BEFORE)).isEqualTo(BEFORE.getByteCount());
+    assertThat(copySummary(BEFORE)).isEqualTo(SMALL_FILTER_BYTES);
+    List<Path> earlierFiles = listFiles();
+
+    assertThat(copySummary(AFTER)).isBetween(2048L, 3 * 2048 + SMALL_FILTER_BYTES);
+    assertThat(listFiles()).hasSize(1).doesNotContainAnyElementsOf(earlierFiles);
+
+    new FilterDirectory(directory).deleteMembers("bonn"::equals);
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void damagedAndTruncatedFilesGiveAnExactCopy() throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      copySummary(random.nextBoolean() ? BEFORE : AFTER);
+      Path file = listFiles().getFirst();
+      byte[] bytes = Files.readAllBytes(file);
+      int offset = bytes.length - 1 - random.nextInt(round % 2 == 0 ? 32 : bytes.length);
+      if (random.nextBoolean()) {
+        bytes[offset] = (byte) ~bytes[offset];
+      } else {
+        bytes = Arrays.copyOf(bytes, offset);
+      }
+      Files.delete(file);
+      Files.write(file, bytes);
+
+      copySummary(AFTER);
+      new FilterDirectory(directory).deleteMembers(member -> !member.equals("bonn"));
+      assertThat(listFiles()).hasSize(1);
+    }
+  }
+
+  @Test
+  void interruptedTransfersLeaveNoFile() throws IOException {
+    for (boolean isKilled : List.of(false, true)) {
+      SummaryTransfer transfer = startTransfer(BEFORE, directory);
+      transfer.addBlocks(SummaryTransfer.readBlocks(BEFORE, transfer.listNextBlocks()));
+      assertThat(listFiles()).hasSize(1);
+      if (isKilled) {
+        assertThat(new FilterDirectory(directory).listFilters("bonn")).isEmpty();
+      } else {
+        transfer.close();
+      }
+      assertThat(listFiles()).isEmpty();
+      transfer.close();
+    }
+  }
+
+  @Test
+  void filterThatCannotBeWrittenIsLeftOut() throws IOException {
+    try (SummaryTransfer transfer =
+        startTransfer(BEFORE, Files.createFile(directory.resolve("file")))) {
+      runTransfer(transfer, BEFORE);
+      DataSummary copy = transfer.finishSummary();
+      assertThat(copy.hasFilter(0, 0)).isFalse();
+      assertThat(copy.hasFilter(0, 1)).isTrue();
+    }
+  }
+
+  @Test
+  void filterWhoseWritesFailIsLeftOut() throws IOException {
+    try (SummaryTransfer transfer = startTransfer(BEFORE, directory)) {
+      byte[] blocks = SummaryTransfer.readBlocks(BEFORE, transfer.listNextBlocks());
+      // An interrupt fails the next write to a channel, as a full disk would.
+      Thread.currentThread().interrupt();
+      transfer.addBlocks(blocks);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(runTransfer(transfer, BEFORE)).isEqualTo(SMALL_FILTER_BYTES);
+      assertThat(transfer.finishSummary().hasFilter(0, 0)).isFalse();
+    }
+    assertThat(listFiles()).isEmpty();
+  }
+
+  /** Checks the copy, and returns the number of bytes transferred. */
+  private long copySummary(DataSummary source) {
+    try (SummaryTransfer transfer = startTransfer(source, directory)) {
+      long byteCount = runTransfer(transfer, source);
+      DataSummary copy = transfer.finishSummary();
+      assertSameFilters(copy, source);
+      assertThat(copy.getHeapByteCount()).isEqualTo(SMALL_FILTER_BYTES);
+      return byteCount;
+    }
+  }
+
+  private static SummaryTransfer startTransfer(DataSummary source, Path filterDirectory) {
+    return new SummaryTransfer(
+        SummaryTransfer.createOutline(source),
+        null,
+        new FilterDirectory(filterDirectory),
+        "bonn",
+        _ -> {});
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}
