@@ -57,25 +57,22 @@ public final class ChangeImpact {
     this.reader = reader;
   }
 
-  /**
-   * Returns false only if {@code records} serve the later state too.
-   *
-   * @param fetchKey the key of the fetch that returned them
-   */
-  public boolean mayChangeRecords(FetchKey fetchKey, RecordSet records) {
-    Locator locator = fetchKey.decodeLocator();
-    return mayLoseRow(records)
-        || mayGainJoinedRow(locator.structure().anchor(), records)
-        || mayGainAnchorRow(locator);
-  }
-
-  private boolean mayLoseRow(RecordSet records) {
+  /** Returns false only if {@code records} have no deleted row. */
+  boolean mayLoseRow(RecordSet records) {
     for (Map.Entry<Integer, TableChanges> entry : changesByTable.entrySet()) {
-      if (records.getRows(entry.getKey()).stream().anyMatch(entry.getValue()::mayBeDeleted)) {
+      if (!entry.getValue().deletedRows().isEmpty()
+          && records.getRows(entry.getKey()).stream().anyMatch(entry.getValue()::mayBeDeleted)) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns false only if the fetch of {@code key}, which returned {@code records}, gains no row.
+   */
+  boolean mayGainRow(FetchKey key, RecordSet records) {
+    return mayGainJoinedRow(key.getStructure().anchor(), records) || mayGainAnchorRow(key);
   }
 
   private boolean mayGainJoinedRow(JoinPath anchor, RecordSet records) {
@@ -107,18 +104,22 @@ public final class ChangeImpact {
     return false;
   }
 
-  private boolean mayGainAnchorRow(Locator locator) {
+  private boolean mayGainAnchorRow(FetchKey key) {
     int domainIndex = 0;
-    for (Locator.Branch branch : locator.structure().branches()) {
-      List<Domain> domains =
-          locator.domains().subList(domainIndex, domainIndex + branch.terms().size());
-      domainIndex += domains.size();
+    for (Locator.Branch branch : key.getStructure().branches()) {
       Optional<List<Row>> termValues =
           termValuesByBranch.computeIfAbsent(branch, this::evaluateTerms);
-      if (termValues.isEmpty()
-          || termValues.get().stream().anyMatch(values -> containsCells(domains, values))) {
+      if (termValues.isEmpty()) {
         return true;
       }
+      int endIndex = domainIndex + branch.terms().size();
+      if (!termValues.get().isEmpty()) {
+        List<Domain> domains = key.decodeLocator().domains().subList(domainIndex, endIndex);
+        if (termValues.get().stream().anyMatch(values -> containsCells(domains, values))) {
+          return true;
+        }
+      }
+      domainIndex = endIndex;
     }
     return false;
   }

@@ -9,12 +9,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 import org.peerquery.model.IndexedSet;
 import org.peerquery.wire.Messages;
 
 /**
  * Some fetch outcomes of one member, as bytes. A row is stored once, however many of them have it.
- * Nothing is ever removed. Not thread-safe.
+ * No bytes are ever removed. Not thread-safe.
  */
 final class RecordSegment {
   private static final int BASE_BYTES = 512;
@@ -93,8 +94,45 @@ final class RecordSegment {
 
   /** Decodes no row. The result is thread-safe. */
   FetchOutcome readOutcome(int entryIndex) {
-    IntBuffer input =
-        outcomes.getElement(outcomesByEntry[entryIndex]).asReadOnlyByteBuffer().asIntBuffer();
+    return decodeOutcome(outcomesByEntry[entryIndex]);
+  }
+
+  /**
+   * Removes the records of the entries that {@code impact} may change. Returns this segment, or a
+   * copy without the bytes of the deleted rows if it has any.
+   *
+   * @param verdictListener receives for each entry with records whether they are kept
+   */
+  RecordSegment applyChange(ChangeImpact impact, Consumer<Boolean> verdictListener) {
+    BitSet lossyOutcomes = new BitSet();
+    // This includes the outcomes that no entry has any more.
+    for (int index = 0; index < outcomes.size(); index++) {
+      RecordSet records = decodeOutcome(index).records();
+      lossyOutcomes.set(index, records != null && impact.mayLoseRow(records));
+    }
+    RecordSegment result = lossyOutcomes.isEmpty() ? this : new RecordSegment();
+    for (int entryIndex = 0; entryIndex < getEntryCount(); entryIndex++) {
+      FetchKey key = readKey(entryIndex);
+      FetchOutcome outcome = readOutcome(entryIndex);
+      RecordSet records = outcome.records();
+      if (records != null) {
+        boolean isKept =
+            !lossyOutcomes.get(outcomesByEntry[entryIndex]) && !impact.mayGainRow(key, records);
+        verdictListener.accept(isKept);
+        if (!isKept) {
+          result.putEntry(key, new FetchOutcome(null, outcome.exceededRowLimit()));
+          continue;
+        }
+      }
+      if (result != this) {
+        result.putEntry(key, outcome);
+      }
+    }
+    return result;
+  }
+
+  private FetchOutcome decodeOutcome(int outcomeIndex) {
+    IntBuffer input = outcomes.getElement(outcomeIndex).asReadOnlyByteBuffer().asIntBuffer();
     int exceededRowLimit = input.get();
     int shapeIndex = input.get();
     if (shapeIndex == NO_RECORDS) {

@@ -2,10 +2,7 @@ package org.peerquery.record;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class RecordStore {
+  /** The entries whose records a change has left valid, and the others. */
+  public record MoveCounts(int keptCount, int outdatedCount) {}
+
   private final long segmentBytes;
   private final AtomicLong totalBytes;
 
@@ -123,19 +123,52 @@ public final class RecordStore {
     }
   }
 
-  /** Empties the store for good. Returns its entries, of which a later one replaces an earlier. */
-  public synchronized Stream<Map.Entry<FetchKey, FetchOutcome>> close() {
-    List<RecordSegment> dropped = List.copyOf(segments);
+  /** Empties the store for good. */
+  public void close() {
+    var _ = takeSegments();
+  }
+
+  /**
+   * Closes this store, and gives {@code successor} the entries that {@code impact} cannot change.
+   * It holds no lock while {@code impact} reads rows.
+   */
+  public MoveCounts moveEntries(RecordStore successor, ChangeImpact impact) {
+    int[] counts = new int[2];
+    successor.adoptSegments(
+        takeSegments().stream()
+            .map(segment -> segment.applyChange(impact, isKept -> counts[isKept ? 0 : 1]++))
+            .toList());
+    return new MoveCounts(counts[0], counts[1]);
+  }
+
+  private synchronized List<RecordSegment> takeSegments() {
     isClosed = true;
+    return replaceSegments(List.of());
+  }
+
+  /** The few entries that have arrived meanwhile are copied, so that no commit adds a segment. */
+  private synchronized void adoptSegments(List<RecordSegment> adopted) {
+    if (!isClosed) {
+      for (RecordSegment recent : replaceSegments(adopted)) {
+        for (int index = 0; index < recent.getEntryCount(); index++) {
+          putPackedOutcome(recent.readKey(index), recent.readOutcome(index));
+        }
+      }
+    }
+  }
+
+  /** Returns the previous segments. */
+  private List<RecordSegment> replaceSegments(List<RecordSegment> replacements) {
+    List<RecordSegment> previous = List.copyOf(segments);
+    previous.forEach(segment -> totalBytes.addAndGet(-segment.getByteCount()));
+    replacements.forEach(segment -> totalBytes.addAndGet(segment.getByteCount()));
     segments.clear();
-    openSegment = null;
-    dropped.forEach(segment -> totalBytes.addAndGet(-segment.getByteCount()));
-    return dropped.stream()
-        .flatMap(
-            segment ->
-                IntStream.range(0, segment.getEntryCount())
-                    .mapToObj(
-                        index -> Map.entry(segment.readKey(index), segment.readOutcome(index))));
+    segments.addAll(replacements);
+    openSegment =
+        !segments.isEmpty() && segments.getLast().getByteCount() < segmentBytes
+            ? segments.getLast()
+            : null;
+    return previous;
   }
 
   @Nullable RecordSchema findSchema() {
@@ -163,7 +196,8 @@ public final class RecordStore {
   }
 
   private synchronized void moveEntryIfUsed(RecordSegment oldest, int entryIndex) {
-    if (oldest.isUsed(entryIndex)) {
+    // A successor may be writing the segment.
+    if (!isClosed && oldest.isUsed(entryIndex)) {
       FetchKey key = oldest.readKey(entryIndex);
       if (segments.stream().skip(1).allMatch(newer -> newer.findEntry(key) < 0)) {
         putOutcome(key, oldest.readOutcome(entryIndex));

@@ -73,6 +73,10 @@ final class RecordCache {
       this.replicas = replicas;
       this.store = store;
     }
+
+    RecordStore getStore() {
+      return store;
+    }
   }
 
   record RecordKey(State state, FetchKey fetchKey) {}
@@ -192,14 +196,10 @@ final class RecordCache {
     dropStates((peer, state) -> !state.replicas.equals(listReplicas(peer)));
   }
 
-  /**
-   * Drops the state of {@code peer} if it has {@code id}, and returns its entries, or else null.
-   */
-  @Nullable Stream<Map.Entry<FetchKey, FetchOutcome>> takeEntries(String peer, long id) {
+  /** Drops the state of {@code peer} if it has {@code id}. The caller closes the returned store. */
+  @Nullable RecordStore takeStore(String peer, long id) {
     State state = states.get(peer);
-    return state != null && state.id == id && states.remove(peer, state)
-        ? state.store.close()
-        : null;
+    return state != null && state.id == id && states.remove(peer, state) ? state.store : null;
   }
 
   /** Drops the states of live members that no query has read since {@code sinceNanos}. */
@@ -257,7 +257,7 @@ final class RecordCache {
 
   private void removeState(String peer, State state) {
     states.remove(peer, state);
-    state.store.close().close();
+    state.store.close();
   }
 
   private synchronized void scheduleExpiry() {

@@ -2,22 +2,18 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.dispatch.RecordCache.RecordKey;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.record.ChangeImpact;
-import org.peerquery.record.FetchKey;
-import org.peerquery.record.FetchOutcome;
-import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordStore;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.StateChange;
 import org.peerquery.transport.NettyTransport;
@@ -34,35 +30,26 @@ record RecordCarryOver(
   /** Does not block. No query may have seen {@code next} yet. */
   void replaceState(
       String peer, DataSummary previous, DataSummary next, @Nullable StateChange change) {
-    Stream<Map.Entry<FetchKey, FetchOutcome>> entries = cache.takeEntries(peer, previous.getId());
-    if (entries != null
-        && change != null
-        && change.connectsSummaries(previous.getId(), next.getId())) {
-      RecordCache.State state = cache.findState(peer, next.getId(), 0);
-      if (state != null) {
-        ChangeImpact impact =
-            new ChangeImpact(
-                change.changesByTable(), subquery -> readRows(peer, subquery, next.getStateId()));
-        Thread.startVirtualThread(() -> keepEntries(entries, impact, state));
-      }
+    RecordStore store = cache.takeStore(peer, previous.getId());
+    if (store == null) {
+      return;
     }
-  }
-
-  private void keepEntries(
-      Stream<Map.Entry<FetchKey, FetchOutcome>> entries,
-      ChangeImpact impact,
-      RecordCache.State state) {
-    entries.forEach(
-        each -> {
-          FetchKey fetchKey = each.getKey();
-          FetchOutcome entry = each.getValue();
-          RecordSet records = entry.records();
-          if (records == null || !impact.mayChangeRecords(fetchKey, records)) {
-            cache.putEntry(new RecordKey(state, fetchKey), entry);
-            counters.keptFetches.increment();
-          } else {
-            counters.outdatedFetches.increment();
-          }
+    RecordCache.State state =
+        change != null && change.connectsSummaries(previous.getId(), next.getId())
+            ? cache.findState(peer, next.getId(), 0)
+            : null;
+    if (change == null || state == null) {
+      store.close();
+      return;
+    }
+    ChangeImpact impact =
+        new ChangeImpact(
+            change.changesByTable(), subquery -> readRows(peer, subquery, next.getStateId()));
+    Thread.startVirtualThread(
+        () -> {
+          RecordStore.MoveCounts counts = store.moveEntries(state.getStore(), impact);
+          counters.keptFetches.add(counts.keptCount());
+          counters.outdatedFetches.add(counts.outdatedCount());
         });
   }
 
@@ -70,9 +57,10 @@ record RecordCarryOver(
   private @Nullable List<Row> readRows(String peer, EncodedSubquery subquery, long stateId) {
     RequestHeader header =
         RequestHeader.encodeHeader(
-            transport.getLocalName(),
-            new Selection(List.of(), null, LOOKUP_ROW_LIMIT, /* isProbe= */ true),
-            Deadline.afterMillis(LOOKUP_TIMEOUT_MILLIS));
+                transport.getLocalName(),
+                new Selection(List.of(), null, LOOKUP_ROW_LIMIT, /* isProbe= */ true),
+                Deadline.afterMillis(LOOKUP_TIMEOUT_MILLIS))
+            .withPriority(Priority.URGENT);
     EventLoop eventLoop = transport.getEventLoop();
     if (eventLoop.isShuttingDown()) {
       return null;

@@ -7,12 +7,11 @@ import static org.peerquery.storage.Subqueries.findSummary;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,12 +27,14 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.record.ChangeImpact;
 import org.peerquery.record.FetchKey;
+import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.KeyEncoder;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordStore;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
@@ -51,6 +52,7 @@ class LiveCommitTest {
   private static final int COMMIT_COUNT = Integer.getInteger("peerquery.commitCount", 120);
   private static final int ID_COUNT = 12;
   private static final int NAME_COUNT = 8;
+  private static final int SEGMENT_BYTES = 16 << 10;
 
   private static final String SCHEMA =
       """
@@ -84,7 +86,8 @@ class LiveCommitTest {
   @TempDir Path directory;
   private DatabaseEvaluator evaluator;
   private Random random;
-  private final Map<FetchKey, RecordSet> cachedRecords = new HashMap<>();
+  private final AtomicLong cachedBytes = new AtomicLong();
+  private RecordStore store = new RecordStore(SEGMENT_BYTES, cachedBytes);
   private int nonEmptyHitCount;
 
   @ParameterizedTest
@@ -120,15 +123,21 @@ class LiveCommitTest {
               new ChangeImpact(
                   StateChange.fromProto(change.toProto()).changesByTable(),
                   subquery -> readRows(subquery, Subqueries.selectAll()));
-          cachedRecords.entrySet().removeIf(e -> impact.mayChangeRecords(e.getKey(), e.getValue()));
+          RecordStore previous = store;
+          store = new RecordStore(SEGMENT_BYTES, cachedBytes);
+          compareResults(subqueries.get(random.nextInt(subqueries.size())));
+          previous.moveEntries(store, impact);
         } else if (summary.getId() != next.getId()) {
-          cachedRecords.clear();
+          store.close();
+          store = new RecordStore(SEGMENT_BYTES, cachedBytes);
         }
         summary = next;
         filteredCount += summary.getByteCount() > 0 ? 1 : 0;
         subqueries.forEach(this::compareResults);
       }
     }
+    store.close();
+    assertThat(cachedBytes).hasValue(0);
     assertThat(changeCount).isGreaterThan(COMMIT_COUNT / 2);
     assertThat(filteredCount).isGreaterThan(COMMIT_COUNT / 2);
     assertThat(nonEmptyHitCount).isGreaterThan(5 * COMMIT_COUNT);
@@ -166,7 +175,9 @@ class LiveCommitTest {
   }
 
   private RecordSet getRecords(RecordFetch fetch) {
-    RecordSet records = cachedRecords.get(fetch.createKey(new KeyEncoder()));
+    FetchKey key = fetch.createKey(new KeyEncoder());
+    FetchOutcome outcome = store.findOutcome(key);
+    RecordSet records = outcome == null ? null : outcome.records();
     RecordRequest request = fetch.createRequest();
     List<Row> rows =
         readRows(request.getSubquery(), Subqueries.selectAll().withFilters(request.getFilters()));
@@ -175,7 +186,7 @@ class LiveCommitTest {
       return records;
     }
     records = request.readRecords(rows);
-    cachedRecords.put(fetch.createKey(new KeyEncoder()), records);
+    store.putOutcome(key, new FetchOutcome(records, 0));
     return records;
   }
 
