@@ -228,11 +228,15 @@ public final class Minimizer {
         builder.addDomain(variables[index], part.getDomains()[index]);
       }
     }
-    for (Constraint constraint : part.getOtherConstraints()) {
-      if (!premises.impliesConstraint(constraint)) {
-        builder.addConstraint(constraint);
+    List<Constraint> constraints = new ArrayList<>(Arrays.asList(part.getOtherConstraints()));
+    for (int index = constraints.size() - 1; index >= 0; index--) {
+      Constraint constraint = constraints.remove(index);
+      if (!premises.impliesConstraint(constraint)
+          && !Premises.impliesTest(constraints, constraint)) {
+        constraints.add(index, constraint);
       }
     }
+    constraints.forEach(builder::addConstraint);
     return builder.buildConjunction(part.getOutputArray());
   }
 

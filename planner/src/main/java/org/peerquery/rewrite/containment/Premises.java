@@ -96,7 +96,7 @@ public final class Premises {
     return switch (constraint) {
       case Constraint.Member(Term.Variable variable, Domain domain) ->
           impliesDomain(variable.index(), domain);
-      case Constraint.Member member -> impliesMember(member.term(), member.domain());
+      case Constraint.Member member -> impliesTest(callConstraints, member);
       case Constraint.Equal equal ->
           equal.left().equals(equal.right())
               ? impliesValue(equal.left())
@@ -112,9 +112,13 @@ public final class Premises {
         && members.stream().allMatch(this::impliesConstraint);
   }
 
-  private boolean impliesMember(Term term, Domain domain) {
+  /** Returns whether {@code test} restricts a call, and one of {@code premises} implies that. */
+  static boolean impliesTest(List<Constraint> premises, Constraint test) {
+    if (!(test instanceof Constraint.Member(Term term, Domain domain))) {
+      return false;
+    }
     boolean needsAnyValue = domain.containsAll(Domain.VALUES);
-    for (Constraint premise : callConstraints) {
+    for (Constraint premise : premises) {
       if (premise instanceof Constraint.Member known
           && (needsAnyValue
               ? TermSimplifier.isDefinedBy(term, known.term())
