@@ -23,6 +23,9 @@ public final class PackedFactors {
   public static final int SUMMARY = 2;
   public static final int ATTRIBUTE_COUNT = 3;
 
+  /** The {@link #CONDITIONS} that the filters on the anchor can satisfy. */
+  public static final long FILTER_CONDITIONS = Signatures.FILTER_BITS;
+
   // The fields of SUMMARY, from the lowest to the highest. The two bit sets are folded.
   public static final int MAX_FILTER_COUNT = 255;
   private static final int TABLE_SHIFT = 8;

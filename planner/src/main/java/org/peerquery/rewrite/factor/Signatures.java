@@ -31,6 +31,8 @@ final class Signatures {
 
   static final long ANCHOR_BITS = -1L << FIRST_FILTER_BIT;
 
+  static final long FILTER_BITS = ANCHOR_BITS & ~NOT_NULL_BITS;
+
   private Signatures() {}
 
   /** Returns what the required part of {@code goal} guarantees. */
