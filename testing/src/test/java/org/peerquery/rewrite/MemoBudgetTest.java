@@ -18,9 +18,7 @@ import org.peerquery.sql.QueryParser;
 final class MemoBudgetTest {
   private static final long HEAP_BYTES = 14 << 20;
 
-  /** The memos in use get three quarters of their share. */
-  private static final long MAX_MEMO_BYTES = MemoryBudget.MEMOS.computeBytes(HEAP_BYTES) * 3 / 4;
-
+  private static final long MAX_MEMO_BYTES = MemoryBudget.MEMOS.computeBytes(HEAP_BYTES);
   private static final int MAX_QUERY_COUNT = 2_000;
 
   private final GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.createDefault(1, 30));
@@ -30,50 +28,34 @@ final class MemoBudgetTest {
   private final Planner unlimitedPlanner = new Planner();
 
   @Test
-  void fullMemosStartEmptyWithoutABackgroundThread() {
-    assertThat(planUntilReplacement(SearchScheduler.IMMEDIATE)).isLessThan(MAX_MEMO_BYTES / 100);
-  }
-
-  @Test
-  void backgroundSearchWarmsUpTheMemosThatReplaceFullOnes() {
-    SearchScheduler scheduler =
-        new SearchScheduler() {
-          @Override
-          public void offerBackgroundSearch(Runnable search) {
-            search.run();
-          }
-        };
-    for (int round = 0; round < 2; round++) {
-      assertThat(planUntilReplacement(scheduler))
-          .isBetween(MAX_MEMO_BYTES / 3, MAX_MEMO_BYTES * 3 / 4);
-    }
-  }
-
-  /** Compares each plan with that of a planner without a limit. Returns the remaining bytes. */
-  private long planUntilReplacement(SearchScheduler scheduler) {
-    long previousBytes = planner.measureMemoBytes(graph);
+  void fullMemosAreEvictedInPartsUntilTheFactorsFillThem() {
+    int evictionCount = 0;
     for (int queryCount = 0; queryCount < MAX_QUERY_COUNT; queryCount++) {
+      long previousBytes = planner.measureMemoBytes(graph);
       LetterQuery drawn = workload.drawQuery();
-      assertThat(listPeers(planner, drawn, scheduler))
-          .isEqualTo(listPeers(unlimitedPlanner, drawn, SearchScheduler.IMMEDIATE));
+
+      assertThat(listPeers(planner, drawn)).isEqualTo(listPeers(unlimitedPlanner, drawn));
+
       long memoBytes = planner.measureMemoBytes(graph);
-      if (memoBytes < previousBytes) {
-        assertThat(previousBytes).isLessThan(2 * MAX_MEMO_BYTES);
-        return memoBytes;
+      assertThat(memoBytes).isLessThanOrEqualTo(MAX_MEMO_BYTES);
+      if (memoBytes < previousBytes / 2) {
+        assertThat(memoBytes).isLessThan(MAX_MEMO_BYTES / 100);
+        assertThat(evictionCount).isPositive();
+        return;
       }
-      previousBytes = memoBytes;
+      evictionCount += memoBytes < previousBytes ? 1 : 0;
     }
-    throw new AssertionError("the memos stayed at " + previousBytes + " bytes");
+    throw new AssertionError("the factors did not fill " + MAX_MEMO_BYTES + " bytes");
   }
 
-  private List<String> listPeers(Planner used, LetterQuery drawn, SearchScheduler scheduler) {
+  private List<String> listPeers(Planner used, LetterQuery drawn) {
     String asker = network.getPeerNames().get(drawn.asker());
     LetterQuery.Statement statement = drawn.formatStatement(network);
     Query query =
         new QueryParser()
             .parseQuery(statement.sql(), statement.params(), asker, graph.getLayout(asker));
     return used
-        .planQuery(graph, asker, query, Deadline.afterMillis(120_000), scheduler)
+        .planQuery(graph, asker, query, Deadline.afterMillis(120_000))
         .goalPlans()
         .values()
         .stream()

@@ -129,10 +129,10 @@ public final class PackedFactors {
   /** Copies what {@code factor} has memoized about a rule whose results are in {@code source}. */
   public void updateTransfer(Factor factor, int ruleIndex, PackedFactors source) {
     int id = addFactor(factor);
-    long packed =
-        PackedTransfer.packTransfer(
-            Objects.requireNonNull(factor.findTransfer(ruleIndex)), this, source);
-    if (packed != findTransfer(id, ruleIndex)) {
+    // Another thread can have evicted it.
+    Transfer transfer = factor.findTransfer(ruleIndex);
+    long packed = transfer == null ? 0 : PackedTransfer.packTransfer(transfer, this, source);
+    if (packed != 0 && packed != findTransfer(id, ruleIndex)) {
       writeTransfer(factor, ruleIndex, packed);
     }
   }
@@ -211,7 +211,7 @@ public final class PackedFactors {
     long[] entries = verdicts;
     if (3 * ++verdictCount > entries.length) {
       entries = new long[Math.max(16, 2 * verdicts.length)];
-      table.addBytes(Long.BYTES * (entries.length - verdicts.length));
+      table.addEvictableBytes(Long.BYTES * (entries.length - verdicts.length));
       for (int index = 0; index < verdicts.length; index += 2) {
         if (verdicts[index] != 0) {
           insertVerdict(entries, verdicts[index], verdicts[index + 1]);
@@ -220,6 +220,11 @@ public final class PackedFactors {
     }
     insertVerdict(entries, firstKey << VERDICT_BITS | verdict.ordinal(), secondKey);
     verdicts = entries;
+  }
+
+  synchronized void evictVerdicts() {
+    verdicts = new long[2];
+    verdictCount = 0;
   }
 
   private static void insertVerdict(long[] entries, long entry, long secondKey) {

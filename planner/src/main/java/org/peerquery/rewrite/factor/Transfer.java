@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transfer {
   private static final Factor[] NO_FACTORS = new Factor[0];
-  private static final int BYTES = 48;
 
   private final long branches;
   private final boolean isRedundant;
@@ -74,7 +73,6 @@ public final class Transfer {
       Transfer transfer = this;
       for (int index = 0; index < goals.size(); index++) {
         transfer.setGoal(goals.get(index));
-        transfer.getFactor(0).getTable().addBytes(BYTES);
         if (index + 1 < goals.size()) {
           transfer.next = new Transfer(branches, isRedundant);
           transfer = transfer.next;

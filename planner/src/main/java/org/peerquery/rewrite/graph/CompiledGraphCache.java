@@ -1,7 +1,6 @@
 package org.peerquery.rewrite.graph;
 
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
 
@@ -36,26 +35,11 @@ public final class CompiledGraphCache {
     }
   }
 
-  /** Returns whether the newest graph shares the memos of {@code graph}. */
-  public boolean hasMemosOf(CompiledGraph graph) {
+  /** Replaces the memos of {@code graph} by empty ones, unless that has already happened. */
+  public synchronized void replaceMemos(CompiledGraph graph) {
     CompiledGraph newest = newestGraph;
-    return newest != null && newest.getMemoIdentity().equals(graph.getMemoIdentity());
-  }
-
-  /**
-   * Replaces the memos of {@code graph}, unless that has already happened.
-   *
-   * @param successor gives a graph of any version with the new memos, or null for empty ones
-   */
-  public synchronized void replaceMemos(
-      CompiledGraph graph, Supplier<@Nullable CompiledGraph> successor) {
-    CompiledGraph newest = newestGraph;
-    if (newest != null && hasMemosOf(graph)) {
-      CompiledGraph warmed = successor.get();
-      CompiledGraph replacement =
-          warmed == null
-              ? newest.copyWithoutMemos()
-              : CompiledGraph.compileGraph(newest.getSavedGraph(), warmed);
+    if (newest != null && newest.getMemoIdentity().equals(graph.getMemoIdentity())) {
+      CompiledGraph replacement = newest.copyWithoutMemos();
       // A plan of the replacement is cached only once the listener knows its memos.
       newestGraphListener.accept(replacement);
       newestGraph = replacement;
