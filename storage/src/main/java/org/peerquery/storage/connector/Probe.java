@@ -34,8 +34,6 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     /** A number of rows after an offset, in the order of their ids. Only SQLite gets it. */
     ROW_POSITIONS,
     KEYS,
-    /** The rows with one of the distinct integers of a JSON array. Only SQLite gets it. */
-    INTEGER_KEYS,
     /**
      * Text that starts with the one parameter. Only servers get it, and their dialect formats it.
      */
@@ -91,7 +89,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
           CASELESS_PATTERN,
           NEGATED_PATTERNS ->
           null;
-      case KEYS, INTEGER_KEYS, ROW_IDS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
+      case KEYS, ROW_IDS, WORDS, WORD_PART, NEAR_WORD -> IndexUse.EQUALITY;
       case PREFIX, MATCHING_RANGE, PERIOD_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
@@ -143,10 +141,6 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     StoredColumn stored = table.columns().get(column).stored();
     String operand = stored.probeSql();
     String placeholder = stored.parameterSql();
-    if (kind == Kind.INTEGER_KEYS) {
-      return ", (SELECT value AS peerquery_key FROM json_each(?)) WHERE %s = peerquery_key"
-          .formatted(operand);
-    }
     if (kind == Kind.PERIOD_RANGE) {
       return " WHERE " + PeriodProbes.formatSqliteCondition(operand, placeholder);
     }

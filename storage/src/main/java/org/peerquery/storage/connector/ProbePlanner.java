@@ -1,6 +1,5 @@
 package org.peerquery.storage.connector;
 
-import java.util.Collection;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
@@ -137,22 +136,6 @@ public final class ProbePlanner {
       return pattern == null ? SCAN : List.of(pattern);
     }
     return sqlitePattern == null ? SCAN : List.of(createRangeProbe(TextRanges.toBounds("", null)));
-  }
-
-  /** Returns one probe for all {@code keys}, or null unless they are a snapshot's integers. */
-  public static @Nullable Probe planIntegerLookups(
-      PublishedColumn column, int columnIndex, Collection<Object> keys) {
-    if (!column.probeMethod().isSnapshot() || column.type() != ValueType.INTEGER) {
-      return null;
-    }
-    StringBuilder json = new StringBuilder();
-    for (Object key : keys) {
-      if (!(key instanceof Long number)) {
-        return null;
-      }
-      json.append(json.isEmpty() ? '[' : ',').append(number.longValue());
-    }
-    return new Probe(Probe.Kind.INTEGER_KEYS, columnIndex, List.of(json.append(']').toString()));
   }
 
   /** Plans the probes for one value. */

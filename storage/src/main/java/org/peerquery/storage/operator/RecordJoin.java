@@ -20,8 +20,6 @@ import org.peerquery.storage.operator.RecordTree.Node;
 final class RecordJoin implements Predicate<Row> {
   private static final int MAX_LOCATOR_BYTES = 512 << 10;
 
-  private static final int MIN_BATCH_KEY_COUNT = 4;
-
   private final TaskState task;
   private final List<Node> nodes;
   private final List<Equality> equalities;
@@ -88,19 +86,6 @@ final class RecordJoin implements Predicate<Row> {
 
   private void lookUpKeys(int tableIndex, List<Row> parentRows) throws SQLException {
     Equality indexed = equalities.get(0);
-    if (equalities.size() == 1 && parentRows.size() >= MIN_BATCH_KEY_COUNT) {
-      IndexedSet<Object> all = new IndexedSet<>();
-      for (int index = 0; index < parentRows.size(); index++) {
-        Object key = parentRows.get(index).get(indexed.parentColumn());
-        if (key != null) {
-          all.addElement(key);
-        }
-      }
-      if (all.size() >= MIN_BATCH_KEY_COUNT
-          && task.fetcher().visitKeyRowsAtOnce(tableIndex, indexed.column(), all, this)) {
-        return;
-      }
-    }
     IndexedSet<Object> keys = new IndexedSet<>();
     for (int index = 0; index < parentRows.size() && !isAborted; index++) {
       Row row = parentRows.get(index);

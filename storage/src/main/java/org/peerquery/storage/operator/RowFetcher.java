@@ -1,6 +1,5 @@
 package org.peerquery.storage.operator;
 
-import java.util.Collection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -123,17 +122,6 @@ final class RowFetcher {
       throws SQLException {
     List<Probe> probes = ProbePlanner.planLookup(reader.getColumn(tableIndex, column), column, key);
     visitRows(tableIndex, probes, null, visitor);
-  }
-
-  /** Returns false if one statement cannot pass {@code visitor} exactly the rows with {@code keys}. */
-  boolean visitKeyRowsAtOnce(
-      int tableIndex, int column, Collection<Object> keys, Predicate<Row> visitor)
-      throws SQLException {
-    Probe probe = ProbePlanner.planIntegerLookups(reader.getColumn(tableIndex, column), column, keys);
-    if (probe != null) {
-      visitRows(tableIndex, List.of(probe), null, visitor);
-    }
-    return probe != null;
   }
 
   /** Passes {@code visitor} the rows on {@code path}, until it returns false. */
