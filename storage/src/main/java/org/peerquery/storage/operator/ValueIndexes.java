@@ -39,6 +39,11 @@ public final class ValueIndexes {
   /** A build that each search's deadline cuts short would be repeated without end. */
   private static final long BUILD_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
+  /** Rebuilds after commits take at most this part of the time, unless each is short. */
+  private static final int REBUILD_TIME_DIVISOR = 5;
+
+  private static final long SHORT_BUILD_MILLIS = 500;
+
   private record Key(
       ValueIndexes owner,
       String tableSql,
@@ -57,9 +62,11 @@ public final class ValueIndexes {
     final long stateId;
     final @Nullable TupleIndex tuples;
     final Map<Term, @Nullable TermIndex> indexesByTerm = new HashMap<>();
+    final Deadline rebuildBackoff;
     long byteCount;
 
-    Entry(long stateId, @Nullable TupleIndex tuples) {
+    Entry(long stateId, @Nullable TupleIndex tuples, long buildMillis) {
+      rebuildBackoff = Deadline.afterMillis(buildMillis < SHORT_BUILD_MILLIS ? 0 : REBUILD_TIME_DIVISOR * buildMillis);
       this.stateId = stateId;
       this.tuples = tuples;
       byteCount = Math.max(MIN_ENTRY_BYTES, tuples == null ? 0 : tuples.byteCount());
@@ -152,6 +159,10 @@ public final class ValueIndexes {
     if (previous != null && (previous.stateId == stateId || previous.tuples == null)) {
       return previous;
     }
+    if (previous != null && !previous.rebuildBackoff.isExpired()) {
+      return null;
+    }
+    long startNanos = System.nanoTime();
     TupleIndex tuples =
         session.hasRowIds(table)
             ? runBuild(
@@ -159,7 +170,7 @@ public final class ValueIndexes {
                 budget)
             : null;
     session.checkSnapshot();
-    Entry entry = new Entry(stateId, tuples);
+    Entry entry = new Entry(stateId, tuples, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     boolean hasSameTuples =
         previous != null
             && previous.tuples != null
