@@ -52,7 +52,7 @@ They were measured together. The members' evaluation fell from 45.9 to 31.0 s, t
 
 ## What is left
 
-None of these was built.
+[Indexes of converted values](value-indexes.md) have since removed causes 3 to 7 and the restarts.
 
 | Cause | It needs |
 | --- | --- |

@@ -56,3 +56,27 @@ On the live databases, the replay fell from 1,321 to 550 µs. That includes the 
   One SQL statement for a whole fetch would save the calls from Java, by estimate half of the cost of a row. Neither was built.
 - **Ranges on dates such as `31.12.1790`** still scan, in about 10 ms. They were 0.6% of the fetches and 7% of the time before these changes.
 - **The asking member** spends 1.1 to 1.3 ms on its HTTP thread for a query at 48 peers. That was not examined.
+
+## A second pass
+
+The aim was a third of the cost. **It was missed, except for [ranges of dates](value-indexes.md).** A profile of 11 members of a cluster of 48 `irregular` peers, at about 650 µs a request, gave these shares of the event loop:
+
+| Part | Share |
+| --- | --- |
+| Java code of the evaluation, of which no method has 3% | 34% |
+| SQLite | 21% |
+| The kernel, TLS, Netty and the member's other messages | 23% |
+| Parsing the call | 11% |
+| Encoding and sending the reply | 11% |
+
+The compiler thread took another 200 µs a request after 30 s, and 0.2 s for 500 methods in the first 15 s. Those are mostly the methods that decode and plan a new shape, which the training run seldom calls.
+
+| Change | Result |
+| --- | --- |
+| [Cheaper rows, and the word index as a join](large-pages.md#changes) | In the replay of `varied`, a word's fetch fell from 624 to 460 µs, and a value's from 151 to 128. Two `hard` clusters at once showed 631 and 601 µs a request, which is within their noise. |
+| `ILIKE` skips through the case variants of its prefix, in place of a recursive query | 212 to 189 µs in the replay of `hard`'s ranges and prefixes. |
+| A fetch gets the whole first time slice on the event loop, and then goes to the slow queue at once | It restarts once and not twice. Not measured by itself. |
+| One statement for all integer keys of a join | 460 to 390 µs for words, and nothing for values or ranges. That is a twentieth of a member's time for a second way to look rows up, so it was removed. BATCHCOMMIT has it. |
+| Batching the fetches of several queries | Not built. At 800 peers a member gets about 10 fetches a second from each coordinator, so sharing half of the messages would delay each by about 100 ms. |
+| A cache of looked-up rows at the member | Not built. It would converge to a copy of a small database, and gain little at a large one. |
+| Reading the file's B-trees in Java | Not built. It could save at most SQLite's fifth. |

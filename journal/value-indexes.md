@@ -18,7 +18,9 @@ on different threads. Each hand-written preimage had fixed one conversion, and t
 A search intersects one bit set of tuples for each filter, so it knows its exact row count before it reads a row. A page reads the tuples in the order of its sort key.
 A constant of the goal, such as an attribute's code, restricts the indexed rows, so an attribute-value table does not index its titles as dates.
 
-The indexes are not carried over a publish or a commit. They are built again by the first search, whose build may outlast its deadline.
+A build may outlast the deadline of its search. A publish builds the indexes that the previous snapshot has needed before it commits, but a mirror and a restarted member build them at the first search.
+After a commit, a live member scans the columns again, and keeps the conversions' orders if the distinct tuples are the same. A build of over 0.5 s is not repeated for five times its duration.
+Updating the row ids by differences was not built.
 
 ## Measurements
 
@@ -30,3 +32,20 @@ The 22,380 requests that a cluster of 48 `varied` peers (seed 3) had sent were r
 | The same, second round | 2,758 | 8,616 | 687 |
 | A value | 13,017 | 192 | 186 |
 | A word | 5,977 | 748 | 758 |
+
+Two clusters of these 48 peers ran at once, at 25 queries a second. In the last 15 of 45 s, the members' event loops and evaluators took 2,308 µs a request at 79932dea, and about 850 µs at ab9f88eb.
+That includes the [later changes](member-fetch.md#a-second-pass) and a few of other parts.
+
+On a [member of 2 GB](large-pages.md) with 4.8 million letters, a page of 50 was filtered with `LIKE` on a date that is converted to `dd.mm.yyyy`, and sorted by it. The heap had 24 MB afterwards.
+
+| One core, C1 only | CPU ms |
+| --- | --- |
+| 79932dea | 32,410 |
+| The first search, which builds both indexes | 8,970 |
+| Later searches, which test the pattern on every distinct date | 86 to 140 |
+| The first search with a further conversion | 514 |
+
+## Limits
+
+- Database servers, views and `WITHOUT ROWID` tables get no such index. Neither does a column whose distinct cells exceed a fifteenth of the heap, such as a large member's titles.
+- An attribute-value table is restricted only by a constant on its own row. If a join names the attribute, all values are indexed, which exceeds that limit at a large member.

@@ -98,6 +98,8 @@ final class SnapshotDrafter {
     Snapshot snapshot = store.exportSnapshot(catalog, previous, this::recordProgress);
     if (previous == null) {
       snapshot.runWarmUp();
+    } else {
+      snapshot.rebuildIndexes(previous);
     }
     return snapshot;
   }

@@ -150,6 +150,24 @@ class ValueIndexTest {
   }
 
   @Test
+  void rebuiltIndexesHaveTheRowsOfTheNextSnapshot() throws Exception {
+    Selection selection = Subqueries.selectDomain(0, createOverlap("1900/1901"));
+    try (SnapshotStore store =
+        new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters())) {
+      Snapshot first = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+      var task = Subqueries.createTask(first.getLayout(), selection, GOALS.getFirst());
+      assertThat(Subqueries.runTask(first, task).rows()).isEmpty();
+      SqliteFixture.executeSql(directory, "UPDATE item SET german = '31.12.1900' WHERE num = 1");
+      Snapshot second = store.exportSnapshot(catalog, first, SnapshotProgress.IGNORED);
+
+      second.rebuildIndexes(first);
+
+      assertThat(Subqueries.runTask(second, task).rows()).hasSize(1);
+      assertThat(Subqueries.runTask(first, task).rows()).isEmpty();
+    }
+  }
+
+  @Test
   void pageStopsASampleThatMeetsNoRowOfItsFilter() throws Exception {
     SqliteFixture.executeSql(
         directory,

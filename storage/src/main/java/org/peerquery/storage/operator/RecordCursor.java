@@ -152,7 +152,8 @@ final class RecordCursor implements Cursor, Records.RowFinder<SQLException>, Rec
     String link = layout.linkTemplate();
     int braceIndex = link == null ? 0 : link.indexOf('{');
     for (int column = 0; (lacksKey || link != null) && column < cells.length; column++) {
-      if (lacksKey || (link != null && link.indexOf(layout.columns().get(column).name(), braceIndex) >= 0)) {
+      if (lacksKey
+          || (link != null && link.indexOf(layout.columns().get(column).name(), braceIndex) >= 0)) {
         cells[column] = readCell(source, owner, column);
       }
     }

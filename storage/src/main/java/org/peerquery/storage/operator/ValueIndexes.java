@@ -66,7 +66,9 @@ public final class ValueIndexes {
     long byteCount;
 
     Entry(long stateId, @Nullable TupleIndex tuples, long buildMillis) {
-      rebuildBackoff = Deadline.afterMillis(buildMillis < SHORT_BUILD_MILLIS ? 0 : REBUILD_TIME_DIVISOR * buildMillis);
+      rebuildBackoff =
+          Deadline.afterMillis(
+              buildMillis < SHORT_BUILD_MILLIS ? 0 : REBUILD_TIME_DIVISOR * buildMillis);
       this.stateId = stateId;
       this.tuples = tuples;
       byteCount = Math.max(MIN_ENTRY_BYTES, tuples == null ? 0 : tuples.byteCount());
@@ -170,7 +172,8 @@ public final class ValueIndexes {
                 budget)
             : null;
     session.checkSnapshot();
-    Entry entry = new Entry(stateId, tuples, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    Entry entry =
+        new Entry(stateId, tuples, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     boolean hasSameTuples =
         previous != null
             && previous.tuples != null

@@ -321,6 +321,19 @@ public final class Snapshot implements SubqueryEvaluator {
     }
   }
 
+  /**
+   * Builds the value indexes that subqueries of {@code previous} have needed. Scans their tables.
+   */
+  public void rebuildIndexes(Snapshot previous) {
+    DatabaseEvaluator used = previous.findEvaluator();
+    DatabaseEvaluator started = used != null && isReadable ? startEvaluator() : null;
+    if (used != null && started != null) {
+      try (Session session = createSession()) {
+        started.rebuildIndexes(used, session);
+      }
+    }
+  }
+
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Task> accepted = mayLackValues() ? refuseIncompleteReads(tasks, listener) : tasks;
@@ -558,6 +571,10 @@ public final class Snapshot implements SubqueryEvaluator {
     if (closing != null) {
       closing.close();
     }
+  }
+
+  private synchronized @Nullable DatabaseEvaluator findEvaluator() {
+    return evaluator;
   }
 
   private synchronized @Nullable DatabaseEvaluator startEvaluator() {

@@ -21,6 +21,7 @@ import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
 import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.snapshot.WordProbes;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
@@ -105,7 +106,7 @@ final class SqliteSession implements AutoCloseable {
     int parameterCount = padParameterCount(probe);
     long fields =
         (((long) table.index() << 16 | probe.column()) << 16 | parameterCount) << 8
-            | probe.kind().ordinal() << 1
+            | (probe.kind().ordinal() << 1)
             | (columns.isEmpty() ? 1 : 0);
     // An odd factor keeps the keys distinct, and spreads their hash codes.
     long key = fields * 0x9E3779B97F4A7C15L;
@@ -278,6 +279,10 @@ final class SqliteSession implements AutoCloseable {
       String select = table.formatSelect(columns.get(0, table.columns().size()));
       int fromIndex = select.length() - (" FROM " + table.fromSql()).length();
       return select.substring(0, fromIndex) + ", _rowid_" + select.substring(fromIndex);
+    }
+    if (probe.kind() == Probe.Kind.WORDS && columns.isEmpty()) {
+      // A join with the table would read a page for each row.
+      return WordProbes.formatRowIdQuery(table.index());
     }
     String select = table.formatSelect(columns);
     if (probe.kind() == Probe.Kind.KEYS
