@@ -76,7 +76,7 @@ The compiler thread took another 200 µs a request after 30 s, and 0.2 s for 500
 | [Cheaper rows, and the word index as a join](large-pages.md#changes) | In the replay of `varied`, a word's fetch fell from 624 to 460 µs, and a value's from 151 to 128. Two `hard` clusters at once showed 631 and 601 µs a request, which is within their noise. |
 | `ILIKE` skips through the case variants of its prefix, in place of a recursive query | 212 to 189 µs in the replay of `hard`'s ranges and prefixes. |
 | A fetch gets the whole first time slice on the event loop, and then goes to the slow queue at once | It restarts once and not twice. Not measured by itself. |
-| One statement for all integer keys of a join | 460 to 390 µs for words, and nothing for values or ranges. That is a twentieth of a member's time for a second way to look rows up, so it was removed. BATCHCOMMIT has it. |
+| One statement for all integer keys of a join | 460 to 390 µs for words, and nothing for values or ranges. That is a twentieth of a member's time for a second way to look rows up, so it was removed. cfdff409 has it. |
 | Batching the fetches of several queries | Not built. At 800 peers a member gets about 10 fetches a second from each coordinator, so sharing half of the messages would delay each by about 100 ms. |
 | A cache of looked-up rows at the member | Not built. It would converge to a copy of a small database, and gain little at a large one. |
 | Reading the file's B-trees in Java | Not built. It could save at most SQLite's fifth. |

@@ -130,7 +130,8 @@ public final class SnapshotProbes {
     }
     for (LikePattern pattern : domain.listRequiredLikes()) {
       if (pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
-        return pattern.ignoreCase()
+        // A CasePrefixCursor uses only the characters before a NUL.
+        return pattern.ignoreCase() && pattern.getPrefix().charAt(0) != 0
             ? new Probe(Probe.Kind.CASE_PREFIX, columnIndex, List.of(pattern.getPrefix()))
             : null;
       }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,16 +30,20 @@ import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.Row;
 import org.peerquery.model.Values;
+import org.peerquery.storage.CountingSession;
 import org.peerquery.storage.PeriodSamples;
 import org.peerquery.storage.RandomGoals;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.sqlite.ImmutableSession;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
@@ -280,6 +285,10 @@ class SnapshotEvaluationTest {
           for (Domain domain : domainsByColumn.get(column)) {
             Probe probe =
                 ProbePlanner.planProbes(table.columns().get(column), column, domain).getFirst();
+            if (probe.kind() == Probe.Kind.CASE_PREFIX) {
+              checkCasePrefix(snapshot, table, probe);
+              continue;
+            }
             String sql = "SELECT c0 FROM t0" + probe.formatClauses(table, 1);
             Object[] parameters = probe.parameters().toArray();
             assertThat(readColumn(connection.openCursor(sql, parameters), 0))
@@ -293,6 +302,24 @@ class SnapshotEvaluationTest {
         }
       }
     }
+  }
+
+  /** Requires the one row, and at most one other index entry for each character. */
+  private static void checkCasePrefix(Snapshot snapshot, PublishedTable table, Probe probe)
+      throws SQLException {
+    AtomicInteger rowCount = new AtomicInteger();
+    try (Session session = new ImmutableSession(snapshot.getFile(), snapshot.getId(), true)) {
+      session.beginSnapshot(() -> false);
+      Cursor cursor =
+          new CasePrefixCursor(
+              CountingSession.wrapSession(session, rowCount),
+              table,
+              TableScan.selectAllColumns(table),
+              probe);
+      assertThat(readColumn(cursor, 0)).containsExactly("Samuel Sömmerring");
+    }
+    assertThat(rowCount.get())
+        .isLessThanOrEqualTo(probe.parameters().getFirst().toString().length());
   }
 
   private void checkDomains(String peerYaml, List<Domain> domains) throws IOException {

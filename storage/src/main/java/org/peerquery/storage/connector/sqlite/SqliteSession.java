@@ -220,7 +220,7 @@ final class SqliteSession implements AutoCloseable {
         opened,
         "PRAGMA cache_size = -"
             + Math.clamp(
-                file.toFile().length() / PAGE_CACHE_DIVISOR >> 10,
+                file.toFile().length() / PAGE_CACHE_DIVISOR / 1024,
                 MIN_PAGE_CACHE_KIB,
                 MAX_PAGE_CACHE_KIB));
     opened.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, ValueLimit.MAX_BYTES);
