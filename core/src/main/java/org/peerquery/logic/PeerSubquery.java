@@ -34,7 +34,7 @@ public record PeerSubquery(
     return witnessPath;
   }
 
-  /** Takes the planner's last step now, which fills its memos. It assembles no goal. */
+  /** Finds and prunes the goals over the stored rows now. It assembles none. */
   public void findGoals() {
     var _ = paths.size();
   }

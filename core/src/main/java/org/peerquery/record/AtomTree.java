@@ -60,10 +60,6 @@ final class AtomTree {
     return tree;
   }
 
-  RecordSchema getSchema() {
-    return schema;
-  }
-
   JoinPath getAnchorPath() {
     return requiredNodes.getFirst().path();
   }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.OutputSources;
@@ -59,7 +59,7 @@ final class KeptSearch implements LazySubquery.Screen {
   private final ContextSlot contextSlot = new ContextSlot();
 
   private final Set<String> lateLimitedPeers = ConcurrentHashMap.newKeySet(0);
-  private final AtomicInteger goalCount = new AtomicInteger();
+  private final AtomicLong memberBytes = new AtomicLong();
   private volatile Runnable growthListener = () -> {};
   private boolean isRepairable;
   private boolean hasPlannedLimit;
@@ -333,23 +333,27 @@ final class KeptSearch implements LazySubquery.Screen {
     return trace.getGraph().getPeer(peerIndex).getName();
   }
 
-  /** Runs {@code listener} each time that the count of goals over stored rows has about doubled. */
+  /** Runs {@code listener} each time that the size of the members' goals has about doubled. */
   void setGrowthListener(Runnable listener) {
     growthListener = listener;
   }
 
   /** Records that the plan holds {@code count} further goals over stored rows. */
   void recordGoals(int count) {
-    int oldCount = goalCount.getAndAdd(count);
-    if (Integer.highestOneBit(oldCount + count) != Integer.highestOneBit(oldCount)) {
+    recordBytes((long) PlanCache.BYTES_PER_GOAL * count);
+  }
+
+  void recordBytes(long byteCount) {
+    long oldCount = memberBytes.getAndAdd(byteCount);
+    if (Long.highestOneBit(oldCount + byteCount) != Long.highestOneBit(oldCount)) {
       growthListener.run();
     }
   }
 
-  /** Counts the goals over stored rows halfway to the next call of the growth listener. */
+  /** Counts the members' goals halfway to the next call of the growth listener. */
   long estimateBytes() {
     return (selection == null ? trace.estimateBytes() : 0)
         + (long) BYTES_PER_PEER * subqueries.length
-        + PlanCache.BYTES_PER_GOAL * 3L / 2 * Integer.highestOneBit(goalCount.get());
+        + 3 * Long.highestOneBit(memberBytes.get()) / 2;
   }
 }

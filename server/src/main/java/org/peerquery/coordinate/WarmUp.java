@@ -29,6 +29,7 @@ import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.record.RecordBody;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,9 @@ final class WarmUp {
   private static final int QUERIES_PER_MAPPING = 3;
   private static final Dispatcher EMPTY_DISPATCHER =
       (_, subqueries, _, _, _) -> {
-        subqueries.forEach(PeerSubquery::findGoals);
+        subqueries.forEach(RecordBody::findRecordPlan);
+        // Few members get their subquery.
+        subqueries.stream().findFirst().ifPresent(PeerSubquery::findGoals);
         return CompletableFuture.completedFuture(
             Collections.nCopies(subqueries.size(), SubqueryResult.EMPTY));
       };

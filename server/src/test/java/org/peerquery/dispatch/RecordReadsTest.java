@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.WordPattern;
@@ -89,6 +90,14 @@ class RecordReadsTest {
     assertThat(dispatcher.getCounters())
         .containsEntry("dispatch_cached_results", 2L)
         .containsEntry("dispatch_record_fetches", 3L);
+  }
+
+  @Test
+  void queryLearnsOfASubqueryButNotOfAFetch() {
+    Dispatcher dispatcher = pinSnapshot(1, snapshot);
+
+    assertThat(countReportedSubqueries(dispatcher, PersonDatabase.selectName("Kant"))).isZero();
+    assertThat(countReportedSubqueries(dispatcher, new Selection(List.of(), null, 10))).isOne();
   }
 
   @Test
@@ -371,6 +380,30 @@ class RecordReadsTest {
     waitUntil(
         "a query waits for the fetch of the other",
         () -> ((ScreeningDispatcher) dispatcher).counters().sharedFetches.sum() == 1);
+  }
+
+  private int countReportedSubqueries(Dispatcher dispatcher, Selection selection) {
+    AtomicInteger count = new AtomicInteger();
+    Dispatcher.ProgressListener listener =
+        new Dispatcher.ProgressListener() {
+          @Override
+          public void handleOverflow(PeerSubquery subquery) {}
+
+          @Override
+          public void handleAssembledSubquery() {
+            count.incrementAndGet();
+          }
+        };
+    var _ =
+        dispatcher
+            .dispatchSubqueries(
+                TestNetwork.ASKER,
+                names.listSubqueries(),
+                selection,
+                Deadline.afterMillis(30_000),
+                listener)
+            .join();
+    return count.get();
   }
 
   private SubqueryResult findName(Dispatcher dispatcher, String name) {
