@@ -15,7 +15,7 @@ With that fixed (`58707163`), one run at 800 peers had no failure, a p50 of 92 m
 
 A p99 of 250 ms leaves 9 s of the 900 s of a run for slower queries. It has 30 edits and 10 faults, so an edit must delay the queries of less than 0.2 s. These are from one run of 60 peers at 40 queries a second:
 
-| Event | Runs of it | Longest round | Queries over 250 ms arrived during |
+| Event | Count | Longest round | Queries over 250 ms arrived during |
 | --- | --- | --- | --- |
 | A member or voter is paused | 3 | 452 to 474 ms, the silence limit | 0.2 s |
 | A member is stopped and started | 4 | 102 ms | |
@@ -51,7 +51,15 @@ Half of the rest decodes rows to compare them with the deleted ones.
 
 Under C1 each capturing lambda is allocated through the native `Unsafe.allocateInstance`, and `MemorySegment.copy` makes two such calls. The check has neither any more.
 
-Rejected without a run:
+## Checks
+
+`peerquery history` on 24 SQLite peers, with writes, cache probes and faults, found no wrong row or state in 5,690 answers. It had one violation of promise 4: a member reported `database_error`
+while one of the checker's own inserts took 885 ms there, at a load average of 80. The member's log says that the database was locked. Why the insert was slow was not established.
+
+## Rejected without a run
+
 
 - **A relay that reads the status of its neighbours' files.** It would remove nearly all wake-ups on one machine, and none in a real network.
 - **A file lease in place of the check.** The member's own programs would wait for a paused peer.
+- **The snapshots' filters of joins and dates.** Each commit would have them built again. Without them, live members of `irregular` and `varied` get about 1.6 times the fetches.
+- **One table for the health of relays and replicas.** A replica that loses a hedge after 30 ms would also lose its group as a relay. `RelayHealth` replaced only `RelayLatencies` and `SlowStart`, whose last commit is `4ac89421`.

@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -152,12 +153,13 @@ final class SummaryChecker {
   private void startSweep() {
     long nowNanos = System.nanoTime();
     List<Entry> checked = new ArrayList<>(entries.size());
-    for (Entry entry : entries.values()) {
+    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
       if (entry.isRequested || nowNanos - entry.neededNanos <= IDLE_NANOS) {
         checked.add(entry);
       } else {
         entry.isRemoved = true;
-        entries.remove(entry.check.peer());
+        iterator.remove();
       }
     }
     isSweepRequested = false;
