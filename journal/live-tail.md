@@ -51,6 +51,16 @@ Half of the rest decodes rows to compare them with the deleted ones.
 
 Under C1 each capturing lambda is allocated through the native `Unsafe.allocateInstance`, and `MemorySegment.copy` makes two such calls. The check has neither any more.
 
+## Result
+
+One run of `587a2e7e` at 800 peers, on the tuning seed 7, measured for 120 s after 60 s, with four edits and two outages. It lacks the change to the records, and has other work on the planner.
+
+| p50 | p99 | Failures | CPU ms a query: all; coordinators, members, relays | A sweep: p50, p99 |
+| --- | --- | --- | --- | --- |
+| 67 ms | 239 ms | 0 | 30; 13, 12, 2.6 | 52, 88 ms |
+
+Of the 455 queries over 250 ms, 333 arrived just after a voter was killed, for 0.8 s, or a member was paused. The first of those stalls is not explained. Outside them the p99 was 153 ms.
+
 ## Checks
 
 `peerquery history` on 24 SQLite peers, with writes, cache probes and faults, found no wrong row or state in 5,690 answers. It had one violation of promise 4: a member reported `database_error`
