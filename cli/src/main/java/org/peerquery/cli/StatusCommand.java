@@ -132,7 +132,14 @@ final class StatusCommand extends ClientCommand {
       return;
     }
     if (publish.hasNonNull("progress")) {
-      printField("publishing", publish.path("progress").path("phase"));
+      JsonNode progress = publish.path("progress");
+      long completedCount = progress.path("completed_count").asLong();
+      long totalCount = progress.path("total_count").asLong();
+      printLine(
+          "publishing",
+          progress.path("phase").asText()
+              + ", "
+              + (totalCount == 0 ? completedCount + " rows" : Math.min(100, 100 * completedCount / totalCount) + "%"));
     } else if (publish.hasNonNull("next_publish_at")) {
       printField("next_publish_at", publish.path("next_publish_at"));
     }

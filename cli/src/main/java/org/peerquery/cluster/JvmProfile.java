@@ -93,6 +93,8 @@ enum JvmProfile {
 
   private static final int MIN_LARGE_HOST_CORE_COUNT = 16;
 
+  private static final long MIN_LARGE_SNAPSHOT_BYTES = 1_000_000_000;
+
   private static final String ALL_PROFILES = "all";
 
   private final String cacheName;
@@ -140,8 +142,9 @@ enum JvmProfile {
     return cacheName;
   }
 
-  List<String> listOptions(int coreCount, int memberCount) {
-    String hostOptions = usesC2(coreCount) ? "" : C1_OPTIONS;
+  /** {@code snapshotBytes} estimates what the member publishes, and is 0 if it is live. */
+  List<String> listOptions(int coreCount, int memberCount, long snapshotBytes) {
+    String hostOptions = usesC2(coreCount, snapshotBytes) ? "" : C1_OPTIONS;
     if (this == COORDINATOR) {
       hostOptions =
           (memberCount >= MIN_LARGE_NETWORK_MEMBER_COUNT
@@ -153,13 +156,13 @@ enum JvmProfile {
   }
 
   /**
-   * The optimizing compiler costs an ordinary peer more than it saves. On one core, it and its
+   * The optimizing compiler costs an ordinary peer more than it saves, except that it takes a third off a long publish; see journal/snapshot-bulk-load.md. On one core, it and its
    * profiling leave a restarted relay or voter too slow for its subqueries, for which every query
    * waits. See journal/real-machines.md.
    */
-  private boolean usesC2(int coreCount) {
+  private boolean usesC2(int coreCount, long snapshotBytes) {
     return switch (this) {
-      case ORDINARY -> false;
+      case ORDINARY -> snapshotBytes >= MIN_LARGE_SNAPSHOT_BYTES;
       case RELAY, VOTER -> coreCount > 1;
       case COORDINATOR, GENERAL -> true;
     };

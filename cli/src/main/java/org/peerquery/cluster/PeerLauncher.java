@@ -1,7 +1,10 @@
 package org.peerquery.cluster;
 
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.snapshot.SnapshotStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +52,21 @@ public final class PeerLauncher {
     }
   }
 
+  /** The size of a database on a server is unknown until it has been published. */
+  private static long estimateSnapshotBytes(StateDirectory state, Path configFile) {
+    try {
+      PeerConfig config = PeerConfig.loadFile(configFile);
+      long byteCount = config.publishesSnapshots() ? Catalog.resolveFile(config).toFile().length() : 0;
+      for (Path file : SnapshotStore.listStoreFiles(state.getSnapshotDirectory())) {
+        byteCount = Math.max(byteCount, file.toFile().length());
+      }
+      return byteCount;
+    } catch (IOException | InvalidPathException | PeerQueryException _) {
+      // The peer reports the error in its log.
+      return 0;
+    }
+  }
+
   static JvmProfile selectProfile(String name, AddressBook members, Path configFile) {
     Set<Role> roles = new HashSet<>(getRoles(name, members));
     roles.addAll(readOfferedRoles(configFile));
@@ -61,7 +79,7 @@ public final class PeerLauncher {
     JvmProfile profile = selectProfile(name, members, configFile);
     List<String> command =
         createJvmCommand(
-            profile, members.listMembers().size(), profile.selectExtraOptions(extraOptions));
+            profile, members.listMembers().size(), estimateSnapshotBytes(state, configFile), profile.selectExtraOptions(extraOptions));
     command.addAll(
         List.of(
             PeerMain.class.getName(),
@@ -90,7 +108,7 @@ public final class PeerLauncher {
       // An agent's port or a log file can be in use by a running peer.
       extras.removeIf(
           option -> saved.contains(option) && option.matches("-(D|agent|javaagent|Xlog|Xrun).*"));
-      List<String> command = createJvmCommand(profile, memberCount, extras);
+      List<String> command = createJvmCommand(profile, memberCount, 0, extras);
       command.addAll(List.of("--dry-run", PeerMain.class.getName()));
       ProcessBuilder builder = new ProcessBuilder(command);
       builder.environment().put("CLASSPATH", RuntimeCache.getClassPath());
@@ -98,10 +116,10 @@ public final class PeerLauncher {
     }
   }
 
-  private List<String> createJvmCommand(JvmProfile profile, int memberCount, List<String> extras) {
+  private List<String> createJvmCommand(JvmProfile profile, int memberCount, long snapshotBytes, List<String> extras) {
     List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
     command.addAll(JvmProfile.COMMON_OPTIONS);
-    command.addAll(profile.listOptions(Parallel.CORE_COUNT, memberCount));
+    command.addAll(profile.listOptions(Parallel.CORE_COUNT, memberCount, snapshotBytes));
     command.addAll(nativeLibraryOptions);
     if (extras.stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
       command.addAll(cache.listAotOptions(profile));

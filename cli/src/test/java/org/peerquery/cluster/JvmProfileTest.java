@@ -13,16 +13,23 @@ final class JvmProfileTest {
     assertThat(listC1Profiles(2)).containsExactly(JvmProfile.ORDINARY);
   }
 
+  @Test
+  void ordinaryMemberWithALargeSnapshotUsesC2() {
+    assertThat(JvmProfile.ORDINARY.listOptions(1, 800, 2_000_000_000L))
+        .contains("-XX:+UseSerialGC")
+        .doesNotContain("-XX:TieredStopAtLevel=1");
+  }
+
   /** A fixed initial size or young generation would stop the JVM, or leave it no old generation. */
   @Test
   void coordinatorOfALargeNetworkNamesNoSizeThatASmallerMaximumContradicts() {
-    assertThat(JvmProfile.COORDINATOR.listOptions(32, 800))
+    assertThat(JvmProfile.COORDINATOR.listOptions(32, 800, 0))
         .contains("-XX:NewRatio=8")
         .noneMatch(option -> option.matches("-Xm[sn].*"));
   }
 
   private static Stream<JvmProfile> listC1Profiles(int coreCount) {
     return Stream.of(JvmProfile.values())
-        .filter(profile -> profile.listOptions(coreCount, 4).contains("-XX:TieredStopAtLevel=1"));
+        .filter(profile -> profile.listOptions(coreCount, 4, 10_000_000).contains("-XX:TieredStopAtLevel=1"));
   }
 }

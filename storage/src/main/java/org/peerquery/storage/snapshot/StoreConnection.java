@@ -156,7 +156,8 @@ final class StoreConnection implements AutoCloseable {
 
   void writeProperties(SnapshotProto.SnapshotMetadata metadata, DataSummary summary)
       throws SQLException {
-    String sql = "INSERT OR REPLACE INTO properties VALUES (?, ?)";
+    // An update to content of the same size writes only the pages that differ.
+    String sql = "INSERT INTO properties VALUES (?1, ?2) ON CONFLICT DO UPDATE SET content = ?2";
     executeUpdate(sql, METADATA_KEY, metadata.toByteArray());
     executeUpdate(sql, SUMMARY_KEY, summary.toProto().toByteArray());
   }
