@@ -63,7 +63,7 @@ If a large table comes in another order, all of it is spooled, as before. So are
 | Word indexes | 11 |
 | Summary: replaced whole, and updated in place | 2,117 and 840 |
 
-That is three pages for each row. The overlay and its merge each write them, so the writes are 17% of the source, and **the target of 5% is missed.** At 146 bytes of source for each row, it allows 1.8 pages
+That is three pages for each row. The overlay and its merge each write them, so the writes are 18% of the source, or 21% with a large summary, and **the target of 5% is missed.** At 146 bytes of source for each row, it allows 1.8 pages
 for each changed row. A withdrawn value must be erased from its row's page and from its index, which are two pages, or 5.6%.
 
 | Further option | Would write | Why not |
@@ -74,11 +74,30 @@ for each changed row. A withdrawn value must be erased from its row's page and f
 
 ## Results
 
-RESULTS
+A running peer with a heap of 512 MB, in single runs. Bytes are those of write calls, with the merge. The page cache was not limited.
+
+| First publish | CPU | Written | Peak resident set |
+| --- | --- | --- | --- |
+| 2 GB, 597893b4, C1 | 391 s | 8.6 GB | 761 MiB |
+| 2 GB, 79932dea, C1 | 310 s | 7.3 GB | 786 MiB |
+| 2 GB, now, C1 | 191 s | 6.9 GB | 255 MiB |
+| 2 GB, now, C2, in two later runs | 128 and 118 s | 6.9 GB | 271 MiB, and 627 with a young generation of 4 MB |
+| 10 GB, now, C2 | 547 s | 33.7 GB | 441 MiB |
+
+So the code gains a factor of 2.0 over the release, and with C2 of 3.1 to 3.3. The release was not measured with C2. The first publish from a database server has only the first gain, since its size is unknown at the start.
+
+| Refresh | 0.2 GB | 2 GB | 10 GB |
+| --- | --- | --- | --- |
+| One row | 7 s, 0.8 MB | 34 s, 6.7 MB | 165 s, 33 MB |
+| 0.1% of the rows | 9 s, 44 MB | 45 s, 368 MB | 231 s, 1,825 MB |
+| Its diff, before compression | 0.15 MB | 1.5 MB | 7.5 MB |
+
+A mirror of the first wrote 0.8 and 44 MB too.
 
 ## Check
 
 `RandomPublishTest` has SQLite's `integrity_check` and the word index's verification examine loaded and updated files, with cells around each size at which a page overflows. A snapshot of 207 MB had the same id
 from the old and the new build. One that 597893b4 wrote gave checked answers, and took a change of one row, as a copy, and then a scattered one.
 
-FAULTS
+A throwaway script published 70 random changes of 150,000 rows among three processes, with a mirror. It killed the owner in 21 and the mirror in 10, and left their disk at most 40 MB in 39. Of these publishes 23 were acknowledged.
+Each later answer was that of the last acknowledged state or of an interrupted publish. At the end no file had a withdrawn title. No run dropped unsynced writes.

@@ -55,6 +55,8 @@ Two further writes did not follow the change:
 
 The peak resident set was 410 to 440 MiB in all. A mirror runs the same routine, and was not measured. Nor was a larger source.
 
+[A later design](snapshot-bulk-load.md) took up these limits:
+
 - **Scattered changes still write much.** 8,300 rows touched a third of the pages, since each column has a B-tree. From one changed row for eight pages on, the file is therefore copied.
 - **The time of a refresh is the export,** at 2.4 µs a row.
 - **The first publish is 1.3 times faster, not 3.** Tokenizing ASCII without strings took the word index from 42% of the old time to 30% of the new, and batches took the inserts from 17% to 14%.

@@ -116,7 +116,7 @@ ratio the rows are **40.0 GB of PostgreSQL tables and indexes, or 15.7 GB withou
 `peer init` took about four minutes on these views, which was not examined.
 
 A refresh of a table above the bound has a test, but no timing.
-The set of deleted hashes in `TableWriter` is still unbounded, at 20 to 60 bytes for each deleted row of one table.
+[A later design](snapshot-bulk-load.md) replaced this diff and the build by SQL.
 
 ## Protocol
 

@@ -128,7 +128,7 @@ public record StateDirectory(Path path) {
     return path.resolve("filters");
   }
 
-  Path getSnapshotDirectory() {
+  public Path getSnapshotDirectory() {
     return path.resolve("snapshots");
   }
 
