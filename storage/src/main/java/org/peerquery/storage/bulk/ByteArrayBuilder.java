@@ -60,14 +60,14 @@ final class ByteArrayBuilder {
 
   static void putInteger(byte[] target, int offset, long value, int byteCount) {
     for (int index = 0; index < byteCount; index++) {
-      target[offset + index] = (byte) (value >> Byte.SIZE * (byteCount - 1 - index));
+      target[offset + index] = (byte) (value >> (Byte.SIZE * (byteCount - 1 - index)));
     }
   }
 
   private void appendLongVarint(long value) {
     reserveBytes(MAX_VARINT_BYTES);
     for (int shift = 7 * (countVarintBytes(value) - 1); shift > 0; shift -= 7) {
-      bytes[size++] = (byte) (value >>> shift | 0x80);
+      bytes[size++] = (byte) ((value >>> shift) | 0x80);
     }
     bytes[size++] = (byte) (value & 0x7F);
   }
