@@ -133,7 +133,7 @@ final class RowHashSet implements AutoCloseable {
 
   /** Slots ascend with the hash, so that growing the table writes it in order. */
   private long findFirstSlot(long high) {
-    return (high >>> Integer.SIZE) * slotCount >>> Integer.SIZE;
+    return ((high >>> Integer.SIZE) * slotCount) >>> Integer.SIZE;
   }
 
   private long findSlot(long high, long low) {

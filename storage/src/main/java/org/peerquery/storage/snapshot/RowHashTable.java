@@ -3,6 +3,7 @@ package org.peerquery.storage.snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ final class RowHashTable {
   private final StoreConnection connection;
   private final String name;
   private final String selectSql;
-  private ByteBuffer openBlock = createBlock();
+  private byte[] openBlock = createBlock();
   private long openBlockId = -1;
   private boolean hasUnwrittenHashes;
 
@@ -35,12 +36,12 @@ final class RowHashTable {
     return "hashes" + tableIndex;
   }
 
-  static ByteBuffer createBlock() {
-    return ByteBuffer.allocate(ROWS_PER_BLOCK * RowHash.BYTES);
+  static byte[] createBlock() {
+    return new byte[ROWS_PER_BLOCK * RowHash.BYTES];
   }
 
-  static void putHash(ByteBuffer block, long rowId, @Nullable RowHash hash) {
-    block
+  static void putHash(byte[] block, long rowId, @Nullable RowHash hash) {
+    ByteBuffer.wrap(block)
         .putLong(locateHash(rowId), hash == null ? 0 : hash.high())
         .putLong(locateHash(rowId) + Long.BYTES, hash == null ? 0 : hash.low());
   }
@@ -51,8 +52,9 @@ final class RowHashTable {
 
   @Nullable RowHash findHash(long rowId) throws SQLException {
     openBlock(rowId / ROWS_PER_BLOCK);
-    long low = openBlock.getLong(locateHash(rowId) + Long.BYTES);
-    return low == 0 ? null : new RowHash(openBlock.getLong(locateHash(rowId)), low);
+    ByteBuffer block = ByteBuffer.wrap(openBlock);
+    long low = block.getLong(locateHash(rowId) + Long.BYTES);
+    return low == 0 ? null : new RowHash(block.getLong(locateHash(rowId)), low);
   }
 
   /** A null {@code hash} deletes the row's. Needs {@link #flushBlock} afterwards. */
@@ -67,13 +69,13 @@ final class RowHashTable {
       return;
     }
     hasUnwrittenHashes = false;
-    if (openBlock.equals(createBlock())) {
+    if (Arrays.equals(openBlock, createBlock())) {
       connection.executeUpdate("DELETE FROM " + name + " WHERE id = ?", openBlockId);
     } else {
       connection.executeUpdate(
           "INSERT INTO " + name + " VALUES (?1, ?2) ON CONFLICT DO UPDATE SET hashes = ?2",
           openBlockId,
-          openBlock.array());
+          openBlock);
     }
   }
 
@@ -82,7 +84,7 @@ final class RowHashTable {
     long[] halves = new long[2 * ROWS_PER_BLOCK];
     long lastBlockId = connection.queryNumber("SELECT max(id) FROM " + name);
     for (long blockId = 0; blockId <= lastBlockId; blockId++) {
-      readBlock(blockId).asLongBuffer().get(halves);
+      ByteBuffer.wrap(readBlock(blockId)).asLongBuffer().get(halves);
       int firstRowId = Math.toIntExact((blockId + 1) * ROWS_PER_BLOCK) - ROWS_PER_BLOCK;
       for (int index = 0; index < ROWS_PER_BLOCK; index++) {
         if (halves[2 * index + 1] != 0) {
@@ -94,9 +96,9 @@ final class RowHashTable {
   }
 
   /** Returns zeros for a block without rows. */
-  ByteBuffer readBlock(long blockId) throws SQLException {
+  byte[] readBlock(long blockId) throws SQLException {
     byte[] bytes = connection.queryBytes(selectSql, blockId);
-    return bytes != null ? ByteBuffer.wrap(bytes) : createBlock();
+    return bytes != null ? bytes : createBlock();
   }
 
   private void openBlock(long blockId) throws SQLException {

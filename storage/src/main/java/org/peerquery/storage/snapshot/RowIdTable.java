@@ -62,7 +62,7 @@ final class RowIdTable {
   }
 
   private int findFirstSlot(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * slots.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
   }
 
   private int findNextSlot(int index) {

@@ -1,6 +1,7 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.BitSet;
 
@@ -101,8 +102,7 @@ final class RowMatcher {
     System.arraycopy(window, 2 * BLOCK_ROWS, window, 0, 2 * BLOCK_ROWS * keptCount);
     windowStart = computeWindowStart();
     for (int index = keptCount; index < WINDOW_BLOCK_COUNT; index++) {
-      hashes
-          .readBlock(windowStart / BLOCK_ROWS + index)
+      ByteBuffer.wrap(hashes.readBlock(windowStart / BLOCK_ROWS + index))
           .asLongBuffer()
           .get(window, 2 * BLOCK_ROWS * index, 2 * BLOCK_ROWS);
     }

@@ -182,7 +182,7 @@ final class TableDiffer implements AutoCloseable {
   private record Partition(long index, long count) {
     /** Takes the low half, because {@link RowHashSet} derives the slot from the high one. */
     boolean containsHash(long low) {
-      return (low >>> Integer.SIZE) * count >>> Integer.SIZE == index;
+      return ((low >>> Integer.SIZE) * count) >>> Integer.SIZE == index;
     }
   }
 }

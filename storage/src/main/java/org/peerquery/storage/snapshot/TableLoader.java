@@ -1,7 +1,6 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -106,7 +105,7 @@ final class TableLoader {
     Trees trees = new Trees(pages, rootPageNumbers);
     BTreeWriter table = trees.openTable(StoreSchema.formatTableName(tableIndex));
     BTreeWriter hashes = trees.openTable(RowHashTable.formatName(tableIndex));
-    ByteBuffer hashBlock = RowHashTable.createBlock();
+    byte[] hashBlock = RowHashTable.createBlock();
     IndexKeys keys = new IndexKeys(sorter);
     rows.visitRows(
         (cells, hash) -> {
@@ -189,12 +188,12 @@ final class TableLoader {
     return record;
   }
 
-  private void writeHashBlock(BTreeWriter hashes, long lastRowId, ByteBuffer block)
+  private void writeHashBlock(BTreeWriter hashes, long lastRowId, byte[] block)
       throws IOException, SQLException {
     hashes.addRow(
         lastRowId / RowHashTable.ROWS_PER_BLOCK,
-        record.clear().addNull().addBlob(block.array(), 0, block.capacity()));
-    Arrays.fill(block.array(), (byte) 0);
+        record.clear().addNull().addBlob(block, 0, block.length));
+    Arrays.fill(block, (byte) 0);
   }
 
   private void loadDocument(@Nullable Object[] cells) {
