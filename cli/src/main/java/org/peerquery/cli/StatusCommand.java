@@ -139,7 +139,9 @@ final class StatusCommand extends ClientCommand {
           "publishing",
           progress.path("phase").asText()
               + ", "
-              + (totalCount == 0 ? completedCount + " rows" : Math.min(100, 100 * completedCount / totalCount) + "%"));
+              + (totalCount == 0
+                  ? completedCount + " rows"
+                  : Math.min(100, 100 * completedCount / totalCount) + "%"));
     } else if (publish.hasNonNull("next_publish_at")) {
       printField("next_publish_at", publish.path("next_publish_at"));
     }

@@ -156,9 +156,10 @@ enum JvmProfile {
   }
 
   /**
-   * The optimizing compiler costs an ordinary peer more than it saves, except that it takes a third off a long publish; see journal/snapshot-bulk-load.md. On one core, it and its
-   * profiling leave a restarted relay or voter too slow for its subqueries, for which every query
-   * waits. See journal/real-machines.md.
+   * The optimizing compiler costs an ordinary peer more than it saves, except that it takes a third
+   * off a long publish; see journal/snapshot-bulk-load.md. On one core, it and its profiling leave
+   * a restarted relay or voter too slow for its subqueries, for which every query waits. See
+   * journal/real-machines.md.
    */
   private boolean usesC2(int coreCount, long snapshotBytes) {
     return switch (this) {

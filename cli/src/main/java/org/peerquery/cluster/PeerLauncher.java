@@ -3,8 +3,6 @@ package org.peerquery.cluster;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import org.peerquery.storage.catalog.Catalog;
-import org.peerquery.storage.snapshot.SnapshotStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +10,9 @@ import java.util.Set;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.PeerMain;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Offer;
@@ -56,7 +56,8 @@ public final class PeerLauncher {
   private static long estimateSnapshotBytes(StateDirectory state, Path configFile) {
     try {
       PeerConfig config = PeerConfig.loadFile(configFile);
-      long byteCount = config.publishesSnapshots() ? Catalog.resolveFile(config).toFile().length() : 0;
+      long byteCount =
+          config.publishesSnapshots() ? Catalog.resolveFile(config).toFile().length() : 0;
       for (Path file : SnapshotStore.listStoreFiles(state.getSnapshotDirectory())) {
         byteCount = Math.max(byteCount, file.toFile().length());
       }
@@ -79,7 +80,10 @@ public final class PeerLauncher {
     JvmProfile profile = selectProfile(name, members, configFile);
     List<String> command =
         createJvmCommand(
-            profile, members.listMembers().size(), estimateSnapshotBytes(state, configFile), profile.selectExtraOptions(extraOptions));
+            profile,
+            members.listMembers().size(),
+            estimateSnapshotBytes(state, configFile),
+            profile.selectExtraOptions(extraOptions));
     command.addAll(
         List.of(
             PeerMain.class.getName(),
@@ -116,7 +120,8 @@ public final class PeerLauncher {
     }
   }
 
-  private List<String> createJvmCommand(JvmProfile profile, int memberCount, long snapshotBytes, List<String> extras) {
+  private List<String> createJvmCommand(
+      JvmProfile profile, int memberCount, long snapshotBytes, List<String> extras) {
     List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
     command.addAll(JvmProfile.COMMON_OPTIONS);
     command.addAll(profile.listOptions(Parallel.CORE_COUNT, memberCount, snapshotBytes));

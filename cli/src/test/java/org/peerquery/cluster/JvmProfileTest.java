@@ -30,6 +30,8 @@ final class JvmProfileTest {
 
   private static Stream<JvmProfile> listC1Profiles(int coreCount) {
     return Stream.of(JvmProfile.values())
-        .filter(profile -> profile.listOptions(coreCount, 4, 10_000_000).contains("-XX:TieredStopAtLevel=1"));
+        .filter(
+            profile ->
+                profile.listOptions(coreCount, 4, 10_000_000).contains("-XX:TieredStopAtLevel=1"));
   }
 }
