@@ -98,6 +98,20 @@ final class PlannerTest {
     assertThat(printGoals(planGoal("SELECT x FROM t WHERE y = 'map'"), "d")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"'l', 'p'|0", "'l', 'd'|1"},
+      quoteCharacter = '"')
+  void codeListCoversALongerOneIfAFilterExcludesTheFurtherCodes(
+      String filteredCodes, int extraCount) {
+    String codes = "CASE y WHEN 'l' THEN 'letter' WHEN 'p' THEN 'postcard' ";
+    addMapping("b", "a", "(x, y) SELECT x, " + codes + "END FROM b.t");
+    addMapping("c", "a", "(x, y) SELECT x, " + codes + "WHEN 'd' THEN 'draft' END FROM c.t");
+    addMapping("b", "c", "SELECT * FROM b.t WHERE y IN (" + filteredCodes + ")");
+    assertThat(printGoals(planGoal("SELECT x, y FROM t"), "b")).hasSize(1 + extraCount);
+  }
+
   @Test
   void onlyRuleAddsItsColumnBesideThoseOfTheRelayedRule() {
     addMapping("b", "a", "(x, y) SELECT x, NULL FROM b.t UNION SELECT x, 'b' FROM ONLY b.t");
