@@ -65,6 +65,8 @@ inside one unfolding for each lookup, past its work limit. A goal that reads no 
 
 ## The budget
 
+[Eviction in place](search-stream.md#full-memos) has replaced this design, which is last in `d0a95903`.
+
 The memos of `irregular` reach 150 MB after 400 queries and 300 MB after 800. They used to be discarded at their limit, with the compiled rules.
 
 | Option | Verdict |

@@ -9,7 +9,7 @@ and 3,677 after five minutes. The aim was 3 to 10 times fewer rewritings for the
 
 | Option | Counts | Verdict |
 | --- | --- | --- |
-| Fewer goals by reasoning about guards | We printed the 23 to 159 goals at a peer for eleven columns. They differ in lost columns, filters, NULL tests and three name templates, of which none implies another. | Not built. |
+| Fewer goals by reasoning about guards | We printed the 23 to 159 goals at a peer for eleven columns. They differ in lost columns, filters, NULL tests and three name templates, of which none seemed to imply another. | Not built. [One does](search-stream.md). |
 | A better search order | 18 to 19% of the expansions of two wide searches were of goals that were superseded later. | Not built: that bounds the gain. |
 | Guards decided by the data | 2.3 times on clean `hard`, 1.4 with dirty values, and nothing elsewhere ([data-first-search.md](data-first-search.md)). | Not built. |
 | One root goal for all orders of its columns | 9 to 23% fewer new root goals on `hard`, and 2 to 5% on `irregular`. | Not built. A projection covers it. |

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.ColumnGraph.Edge;
-import org.peerquery.model.Deadline;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -38,12 +37,10 @@ final class CycleCheck {
   /** Each further changed mapping adds this, so that a whole network can be checked. */
   private static final long WORK_PER_MAPPING = 500_000;
 
-  private static final long PROOF_TIMEOUT_MILLIS = 6_000;
-
   /** The limits that all components of one check share. Work does not depend on the machine. */
   private static final class Budget {
     private long remainingWork;
-    private long remainingProofMillis = PROOF_TIMEOUT_MILLIS;
+    private final ClosureProof proof = new ClosureProof();
   }
 
   /** Arithmetic that returns to its input at all does so within six rounds. */
@@ -138,11 +135,7 @@ final class CycleCheck {
   }
 
   private boolean provesClosure(List<Edge> edges) {
-    Deadline deadline = Deadline.afterMillis(budget.remainingProofMillis);
-    boolean isProven =
-        ClosureProof.provesClosure(columns.getGraph(), edges, budget.remainingProofMillis);
-    budget.remainingProofMillis = deadline.getRemainingMillis();
-    return isProven;
+    return budget.proof.provesClosure(columns.getGraph(), edges);
   }
 
   /** Returns null once the budget is spent, which {@link #searchFrom} reports. */
