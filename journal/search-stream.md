@@ -3,7 +3,7 @@
 ## Problem
 
 At 800 peers of `hard`, searches were 42% of a coordinator's 60 ms a query. The aim was under 5 ms a query from the second minute on, with an edit every 30 s, and no query that waits 100 ms for a search.
-**On `hard` it holds only from about the third minute, and 0.1 to 0.6% of the queries still plan for over 100 ms.** The other networks were near that mean before these changes.
+**It was not reached on `hard`:** that takes 4 to 8 ms from about the fourth period on, and 0.1 to 0.3% of the queries still plan for over 100 ms of CPU time. The other networks were near that mean before these changes.
 
 ## Method
 
@@ -69,7 +69,7 @@ Plans refer only to factors, which are under half of the memos. `MemoBudget` now
 | After, 100 askers | 8.7 + 14 | 6.7 + 8.3 | 3.6 + 1.4 | 3.6 + 0.8 | 2.9 + 3.9 | 672 |
 | After, 200 askers | 6.8 + 11 | 5.0 + 4.8 | 4.5 + 3.2 | 4.5 + 3.6 | 3.5 + 3.1 | 820 |
 
-Neither run reached the limit of 860 MB, so this gain is that of the whole share. EVICT
+Neither run reached the limit of 860 MB, so this gain is that of the whole share. With a limit of 588 MB, which the 100 askers reached in period 3, periods 4 to 6 took 4.4, 3.8 and 3.9 ms in the query.
 The price is that a start with empty memos is no longer prepared in the background. Evicting everything after each search, on three threads, changed none of 1,200 answers.
 
 ## What failed

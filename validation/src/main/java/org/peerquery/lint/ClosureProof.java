@@ -56,7 +56,10 @@ final class ClosureProof {
       Deadline attempt = Deadline.afterMillis(maxMillis);
       boolean isProven = closesTables(graph, edges, subgraph, finder, attempt);
       long cpuMillis = TimeUnit.NANOSECONDS.toMillis(cpu.measureCpuNanos());
-      if (isProven || !attempt.isExpired() || cpuMillis >= MIN_CPU_SHARE * maxMillis || deadline.isExpired()) {
+      if (isProven
+          || !attempt.isExpired()
+          || cpuMillis >= MIN_CPU_SHARE * maxMillis
+          || deadline.isExpired()) {
         remainingCpuMillis -= cpuMillis;
         return isProven;
       }
