@@ -49,3 +49,5 @@ On a [member of 2 GB](large-pages.md) with 4.8 million letters, a page of 50 was
 
 - Database servers, views and `WITHOUT ROWID` tables get no such index. Neither does a column whose distinct cells exceed a fifteenth of the heap, such as a large member's titles.
 - An attribute-value table is restricted only by a constant on its own row. If a join names the attribute, all values are indexed, which exceeds that limit at a large member.
+- A live view is still scanned. On 48 live `varied` peers, word searches that scan were 30% of all evaluation, at 13,000 rows and 90 ms a subquery. Nine tenths of that time was at one member that publishes a view.
+  The wrong guess was a join without an index: serving such joins from a value index changed nothing there, and was dropped.
