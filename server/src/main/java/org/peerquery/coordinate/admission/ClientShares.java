@@ -126,7 +126,7 @@ final class ClientShares {
     void recordAnswer(long costNanos, boolean isContended, boolean hasOverload) {
       int runningCount = permits.getRunningCount();
       synchronized (ClientShares.this) {
-        double logCost = Math.log(Math.max(1, costNanos));
+        double logCost = Math.log((double) Math.max(1, costNanos));
         double logRatio = logCost - usualLogCost;
         usualLogCost +=
             logRatio
