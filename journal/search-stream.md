@@ -3,7 +3,7 @@
 ## Problem
 
 At 800 peers of `hard`, searches were 42% of a coordinator's 60 ms a query. The aim was under 5 ms a query from the second minute on, with an edit every 30 s, and no query that waits 100 ms for a search.
-**It was not reached on `hard`:** that takes 4 to 8 ms from about the fourth period on, and 0.1 to 0.3% of the queries still plan for over 100 ms of CPU time. The other networks were near that mean before these changes.
+**It was not reached on `hard`:** that takes 4 to 8 ms from the fourth period on, and up to 0.5% of the queries still plan for over 100 ms of CPU time. The other networks were near that mean before these changes.
 
 ## Method
 
@@ -23,6 +23,16 @@ Commit `79932dea`, ms a query for planning, with the witnesses:
 
 **`hard` pays for a start, not for its shapes.** With a core for each due wide search at once, the same build took 3 ms in period 4. Until then nearly every asker needs three or four direct searches and one wide one:
 an estimated 1,200 CPU-seconds for all 800. Queries with further conditions, which cannot use the wide plan, took only 0.4 to 1.7 ms a query.
+
+With all changes below, every fourth asker at a quarter of the rate, and two background threads:
+
+| Period | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| In the query, ms | 43 | 10.2 | 4.8 | 4.3 | 3.7 | 4.0 | 3.0 | 2.8 |
+| In the background, ms a query | 22 | 19.0 | 6.9 | 4.1 | 0.6 | 3.7 | 0.8 | 1.0 |
+| Queries over 100 ms, % | 9.7 | 2.0 | 0.6 | 0.3 | 0.2 | 0.5 | 0.04 | 0.07 |
+
+The first period took 52 s. No column has the collector's time, and the first table's run was not paced, so the two do not compare exactly.
 
 ## Fewer goals
 
