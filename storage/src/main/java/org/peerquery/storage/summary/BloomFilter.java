@@ -38,6 +38,9 @@ final class BloomFilter implements SummaryFilter {
 
   private static final double MAX_DENSITY_AT_MAX_WORDS = 0.45;
 
+  /** This gives at most about 1%, and keeps 4 million entries within 8 MiB. */
+  private static final double MAX_LARGE_DENSITY = 0.25;
+
   /** Collects the hashes of a filter, whose size follows from their number. Used once. */
   static final class Entries {
     private final IntStream.Builder hashes = IntStream.builder();
@@ -105,7 +108,9 @@ final class BloomFilter implements SummaryFilter {
    */
   static boolean shrinkWords(ByteBuffer words) {
     double density = computeDensity(words);
-    while (words.limit() > Long.BYTES && 1 - (1 - density) * (1 - density) <= MAX_DENSITY) {
+    while (words.limit() > Long.BYTES
+        && 1 - (1 - density) * (1 - density)
+            <= (words.limit() > MAX_WORDS * Long.BYTES ? MAX_LARGE_DENSITY : MAX_DENSITY)) {
       int half = words.limit() / 2;
       for (int offset = 0; offset < half; offset += Long.BYTES) {
         words.putLong(offset, words.getLong(offset) | words.getLong(half + offset));

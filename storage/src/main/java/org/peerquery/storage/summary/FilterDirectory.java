@@ -114,7 +114,7 @@ public final class FilterDirectory {
   private static boolean loadFile(
       Path file, Map<String, Map<FilterDefinition, FilterWords>> loaded) {
     try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+      ByteBuffer bytes = FilterWords.mapFile(channel, channel.size());
       int trailerEnd = bytes.limit() - Integer.BYTES;
       int trailerStart = trailerEnd - bytes.getInt(trailerEnd);
       var trailer =

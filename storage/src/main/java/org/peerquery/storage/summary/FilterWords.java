@@ -1,9 +1,13 @@
 package org.peerquery.storage.summary;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.connector.sqlite.CLibrary;
 import org.peerquery.wire.Messages;
 
 /** The big-endian 64-bit words of one filter, on the heap or in a mapped file. Immutable. */
@@ -31,6 +35,15 @@ public final class FilterWords {
 
   FilterWords(ByteBuffer bytes) {
     this(bytes, null, null);
+  }
+
+  /** Maps the first {@code byteCount} bytes of a file for lookups of single words. */
+  static MappedByteBuffer mapFile(FileChannel channel, long byteCount) throws IOException {
+    MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount);
+    if (System.getProperty("os.name", "").equals("Linux")) {
+      CLibrary.disableReadahead(mapping);
+    }
+    return mapping;
   }
 
   static int checkWordCount(int wordCount) {
@@ -78,6 +91,9 @@ public final class FilterWords {
   long[] getBlockHashes() {
     long[] hashes = blockHashes;
     if (hashes == null) {
+      if (file != null && bytes instanceof MappedByteBuffer mapping) {
+        mapping.load();
+      }
       hashes = new long[Math.ceilDiv(wordCount, BLOCK_WORDS)];
       Arrays.setAll(hashes, blockIndex -> hashBlock(getBlock(blockIndex)));
       blockHashes = hashes;

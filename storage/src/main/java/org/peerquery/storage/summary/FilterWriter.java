@@ -104,7 +104,7 @@ public abstract sealed class FilterWriter implements AutoCloseable {
       if (trailer != null) {
         writeBytes(byteCount, trailer);
       }
-      ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount);
+      ByteBuffer mapping = FilterWords.mapFile(channel, byteCount);
       isFinished = true;
       return new FilterWords(mapping, trailer == null ? null : file, blockHashes);
     }

@@ -9,12 +9,14 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import java.nio.MappedByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of the C library of 64-bit Linux. Initializing this takes tens of milliseconds. */
-final class CLibrary {
+public final class CLibrary {
   /** The functions ignore surplus arguments, so they share one generated stub. */
   private static final MethodHandle STUB =
       Linker.nativeLinker()
@@ -28,7 +30,19 @@ final class CLibrary {
   static final @Nullable MemorySegment LSTAT =
       Linker.nativeLinker().defaultLookup().find("lstat").orElse(null);
 
+  private static final MemorySegment MADVISE =
+      Linker.nativeLinker().defaultLookup().findOrThrow("madvise");
+
+  private static final int MADV_RANDOM = 1;
+
   private CLibrary() {}
+
+  /** Makes a page fault in {@code mapping} read one page, and not the megabytes around it. */
+  public static void disableReadahead(MappedByteBuffer mapping) {
+    MemorySegment segment = MemorySegment.ofBuffer(mapping);
+    var _ = callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_RANDOM);
+    Reference.reachabilityFence(mapping);
+  }
 
   static MemorySegment encodePath(Path path, Arena arena) throws IOException {
     try {
