@@ -1,5 +1,7 @@
 # Filters of semi-joins
 
+[Requested filters](routing-index.md) have since replaced these.
+
 ## Problem
 
 Senders and recipients share a name column, so its filter [selects 2.5 times more members](snapshots-on-machines.md#kinds-of-summary) than have a matching row, at 800 peers
