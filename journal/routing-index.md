@@ -9,7 +9,7 @@ The plan was [one inverted index](compact-cache.md#the-floor) at the coordinator
 
 The harness of [the cache](compact-cache.md#method) ran the real planner, executor and dispatcher against 800 snapshot members, from a cold start. It classed each candidate by what became of its result.
 Figures are means for one query in single runs: queries 4,001 to 6,000 of `irregular` and `workloads`, 2,001 to 3,000 of `varied`, and 1,001 to 2,000 of `hard`. The load average was 60 to 220, so only counts are compared.
-No answer differed from that of 79932dea.
+No complete answer differed from that of 79932dea. Members that shared one starved process made 2 to 3% of the answers of `varied` partial, before and after. One run of it ended at a query's deadline, at a load of 220, and was repeated.
 
 ## Why members were asked
 
@@ -43,9 +43,22 @@ The first round fetches from one member for every four rows of the page, in the 
 
 ## Results
 
-RESULTS
+| One query, at 79932dea and at 0e68f9a8 | `irregular` | `varied` | `hard` | `workloads` |
+| --- | --- | --- | --- | --- |
+| Fetches | 70.5 → 49.5 | 116.8 → 60.7 | 27.9 → 23.8 | 6.4 → 6.4 |
+| Of those, beyond the page | 37.6 → 15.6 | 43.0 → 16.0 | 1.1 → 0.7 | |
+| Of those, empty | 7.8 → 4.4 | 28.4 → 2.2 | 5.7 → 2.3 | 0.4 → 0.4 |
+| Assembled subqueries | 0.2 → 0.2 | 6.1 → 1.1 | 0.6 → 0.0 | 0.2 → 0.2 |
+| Members whose records are evaluated | 122 → 64 | 226 → 150 | 165 → 153 | 74 → 73 |
+| Filters of all members, MB; on the heap | 387; 187 | 304; 192 | 117; 69 | 74; 65 |
 
-**A page that asks fewer members also fills the cache less.** Queries without a limit then miss more often: on `irregular`, the fetches of `letters_by_name` without a limit rose from 18 to 27. The totals include that.
+The bounds account for the second row, and the filters of tuples and word pairs for the third. Before the word pairs, `varied` had 7.1 empty fetches and `irregular` 6.6.
+After 12,000 queries `irregular` had 34 fetches, where [the cache alone](compact-cache.md#results) had 47. The coordinator's execution time on `irregular` did not measurably change.
+The later commit also has other changes, to the planner's last step and to the members' indexes. Without the former, and with unbatched summary fetches, `irregular` had 45.
+
+A cluster of 24 `hard` peers with publishes and killed roles gave no wrong answer. Coordinators and members of 79932dea each worked with the other side of this change, for 300 queries. No cluster of 800 was run for this entry.
+
+**A page that asks fewer members also fills the cache less.** Queries without a limit then miss more often: on `irregular`, the fetches of `letters_by_name` without a limit rose from 18 to 32. The totals include that.
 
 ## Members of real size
 
@@ -57,7 +70,7 @@ One member with a million names and two million letters (a snapshot of 423 MB) h
 | Senders' names; their pairs of words; the pairs of titles | 12.3; 12.7; 11.1 | 4.2; 2.1; 16.8 |
 | The 90,000 dates; the months of senders; those of title words | 0.2; 23; 25 | 0.5; 17; 34 |
 
-The coordinator's side was measured with copies of one filter of 4 million values, 8 MiB each. The disk had room for only 400 members, and the heap held 18 MB.
+The coordinator's side was measured with copies of one filter of 4 million values, 8 MiB each. There was disk space for only 400 members. The heap held 18 MB.
 
 | One value against 400 members | Time | Read from disk | False candidates |
 | --- | --- | --- | --- |

@@ -11,11 +11,13 @@ import org.peerquery.logic.WordPattern;
 
 class WordPairsTest {
   private static final List<String> WORDS =
-      List.of("Müller", "Mueller", "Muller", "Anna", "ANNA", "Straße", "1790", "d'Alembert", "Émile");
+      List.of(
+          "Müller", "Mueller", "Muller", "Anna", "ANNA", "Straße", "1790", "d'Alembert", "Émile");
 
   @Test
   void wordsOfDifferentRowsAreExcluded() {
-    BloomFilter filter = createFilter(List.of(List.of("Forster", "Georg"), List.of("Heyne", "Therese")));
+    BloomFilter filter =
+        createFilter(List.of(List.of("Forster", "Georg"), List.of("Heyne", "Therese")));
     assertThat(WordPairs.excludesWords(filter, parsePattern("therese forster").words())).isTrue();
     assertThat(WordPairs.excludesWords(filter, parsePattern("georg forster").words())).isFalse();
   }
@@ -30,7 +32,9 @@ class WordPairsTest {
       WordPattern pattern = parsePattern(createText(random, 2 + random.nextInt(2)));
       if (pattern.matches(first + " " + second)) {
         matchCount++;
-        assertThat(WordPairs.excludesWords(createFilter(List.of(List.of(first, second))), pattern.words()))
+        assertThat(
+                WordPairs.excludesWords(
+                    createFilter(List.of(List.of(first, second))), pattern.words()))
             .as("%s in %s | %s", pattern, first, second)
             .isFalse();
       }

@@ -40,8 +40,11 @@ public final class CLibrary {
   /** Makes a page fault in {@code mapping} read one page, and not the megabytes around it. */
   public static void disableReadahead(MappedByteBuffer mapping) {
     MemorySegment segment = MemorySegment.ofBuffer(mapping);
-    var _ = callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_RANDOM);
-    Reference.reachabilityFence(mapping);
+    try {
+      var _ = callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_RANDOM);
+    } finally {
+      Reference.reachabilityFence(mapping);
+    }
   }
 
   static MemorySegment encodePath(Path path, Arena arena) throws IOException {
