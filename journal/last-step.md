@@ -18,13 +18,13 @@ Times are thread CPU time from single runs on tuning seeds. The machine's load w
 | --- | --- | --- |
 | A factor at a member | Unfolded for each plan, through that plan's feature tables | Compiled once for the member (`RecordFactors`), and found by its id. The plan's conversions apply to its slots as they are. |
 | Goals | Pruned by containment for each plan and member | Compared on each record, by a bit for each distinct value. Only maximal goals build rows, and filters are tested only for a goal that would add a cell. |
-| Wide goals | Each factor reduced to the selected slots | Only the required slots change a factor. |
+| Wide goals | Each factor reduced to the selected slots | Only the required slots change a factor, unless a subquery is built. |
 | Whether a member has a goal | Its shortest goal unfolded | One bit for each factor of that goal |
 | Paths of a source | Those of all its pruned goals | Those of the goals that gave a row |
 | A factor's joins | About 15 objects | One array of instructions |
 
 `SubqueryBuilder` still prunes the goals of a subquery that is sent or explained, and in networks of up to 32 peers, whose plans must list the members at a limit. Records take the new path at every size.
-A plan keeps a member's record plan from its second use. 79932dea is the last release candidate with `GoalProjector`, `GoalScreen` and `JoinSteps`.
+A plan keeps a member's record plan from its second use. e076ed9a is the last commit with `GoalProjector`, `GoalScreen` and `JoinSteps`.
 
 **Roofline.** A candidate of `hard` has 18 features and 1.8 records. At three cache misses a feature, of 100 ns each, planning takes 5 µs, and 13 evaluated features a record take 7 µs. That is 2.3 ms a query.
 
@@ -35,7 +35,7 @@ CPU ms a query, for 79932dea and for ee88589f, which has the whole design. The s
 | Stage | `hard`, queries 2,001 to 3,000 | `irregular`, 3,001 to 4,000; after: 4,001 to 6,000 at a743b2bb | `varied`, 1,401 to 2,100 | `workloads`, 2,001 to 3,000 |
 | --- | --- | --- | --- | --- |
 | Goals at the candidates | 18, 7.9 | 3.6, 2.2 | 3.5, 2.6 | 0.5, 0.3 |
-| Evaluating records | 4.7, 4.5 | 2.2, 2.9 | 9.8, 10.4 | 0.9, 0.6 |
+| Evaluating records | 4.9, 4.5 | 2.2, 2.9 | 9.8, 10.4 | 0.9, 0.6 |
 | Planning fetches | 1.6, 2.1 | 0.9, 1.1 | 1.3, 1.4 | 0.2, 0.2 |
 | Witnesses | 2.2, 1.1 | 2.2, 1.1 | 2.2, 0.7 | 1.5, 0.6 |
 | Exclusions, coverage and JSON | 2.1, 1.4 | 2.1, 1.4 | 1.3, 1.3 | 0.9, 0.9 |
@@ -54,7 +54,7 @@ Only the two runs of `hard` were side by side. The gain is in projected plans, w
 
 ## What failed
 
-- **The first version gained nothing on `hard`:** 34 ms for 31. It kept the old evaluator, reduced wide factors to their slots, and compared all pairs of goals by their features. Pruning had left 7 goals where it had 18,
+- **The first version gained nothing on `hard`:** 34 ms for 31, at different loads. It kept the old evaluator, reduced wide factors to their slots, and compared all pairs of goals by their features. Pruning had left 7 goals where it had 18,
   so evaluation rose from 4.7 to 7.7 ms, and the comparisons took 3.6. Comparing values on the record, and goals only with the first 32, removed both.
 - **A record's id is computed,** so a first definition of plain factors, whose slots had to be copies, left out 72% of the goals of `irregular`. That build took 4.5 ms there for the old 3.6.
 - **Witnesses from compiled factors** took 2.4 ms on `hard`, because all 800 members compiled. A bit set needs only the unfolding.
@@ -70,4 +70,6 @@ Only the two runs of `hard` were side by side. The gain is in projected plans, w
 
 ## Checks
 
-Rows, covered and excluded members had the digests of 79932dea: 4,000 queries each of `hard` and `irregular`, 2,100 of `varied` and 3,000 of `workloads`. The random networks compare each result from records with the member's own, and the answer with the reference.
+Rows, covered and excluded members had the digests of 79932dea: 4,000 queries each of `hard` and `irregular`, 2,100 of `varied` and 3,000 of `workloads`. Up to 3% of the answers of `varied` were partial, because the members' process was overloaded, and were not compared.
+At 128befc6, `varied` took 19 ms and 112 at the p99, with the new routing code but members that lacked its filters.
+The random networks compare each result from records with the member's own, and the answer with the reference.

@@ -77,6 +77,23 @@ public final class NodeGoals {
     return skippedSource;
   }
 
+  /**
+   * Removes the slots of unselected columns, so that they count toward no limit of an unfolding.
+   */
+  public void removeUnreadSlots(Workspace workspace) {
+    for (int feature = 0; feature < featureCount; feature++) {
+      long readSlots = 0;
+      for (Projection.Cell cell : projections[feature].getCells()) {
+        for (int slot : cell.slots()) {
+          readSlots |= 1L << slot;
+        }
+      }
+      factorIds[feature] =
+          factors.addFactor(
+              factors.getFactor(factorIds[feature]).retainSlots(readSlots, workspace));
+    }
+  }
+
   /** Returns a goal as features of {@code table}, which must be over the node's factors. */
   public int[] restoreGoal(int goalIndex, FeatureTable table) {
     int[] goal = goals.getGoal(goalIndex).clone();
