@@ -104,7 +104,7 @@ final class FairSemaphore {
       }
       long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
       double allowedNanos = maxWaitNanos * Math.max(MIN_WAIT_SHARE, 1 - 2 * refusedShare);
-      timeoutNanos = (long) Math.min(maxWaitNanos, 2 * allowedNanos);
+      timeoutNanos = Math.min(maxWaitNanos, (long) (2 * allowedNanos));
       waiter =
           new Waiter(
               asker,
