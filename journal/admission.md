@@ -267,3 +267,55 @@ measured apart from these runs, so they show no collapse, but not the share of t
 A coordinator still has one event loop, because all state of the transport and of dispatch is confined to it.
 
 The members' and the coordinators' queues now share `FairQueue`. Commit `2be56217` is the last with `AskerQueue` and `ClientQueue`.
+
+## Refusing only what cannot be served
+
+The sections above describe the adaptive search limit, the queue that was cut after a second, and `BulkQueryLimits`. Commit `9e08c24a` is the last that has them.
+
+At 800 peers of `irregular`, 8.6% of the queries were still refused after two minutes, with cores free. The causes below were found by reading, and fixed together:
+
+| Cause | Change |
+| --- | --- |
+| Each search that got under 60% of a core halved the search limit, also during a pause of the collector. | A fixed limit of three quarters of the cores, lowered only while the event loop lags. The lag omits the collector's pauses. |
+| A queue that had stood for a second was cut to a quarter of the limit. At 85% load, the backlog of a 400 ms pause stands for over two seconds. | A queue estimates its wait by Little's law, and takes whatever fits half of the query's time. That allowance shrinks with the share of refusals. |
+| The asker with the most running queries went last, so a hub's queries expired in every backlog. | Every second permit can go to the oldest waiter. |
+| On saturated cores, queries that waited for a slow member counted, which broke the promise that such a member causes no 429. | They never count. Stragglers are now a tenth of the asked members, not of all 800. |
+
+### The targets under overload
+
+80 peers of `irregular` with snapshots on 4 cores that other work shared. The settings alternated every 10 s on one running cluster, so the rows of one rate are comparable. Each figure is one window.
+
+| Offered | Setting | Complete a second | p50, ms | 503 a second |
+| --- | --- | --- | --- | --- |
+| 1,000/s | Target latency 500 ms, as before | 210, 280, 257 | 917 to 1,110 | 3 to over 240 |
+| | **200 ms** | 272, 336, 390 | 509 to 693 | 0 to 1 |
+| | 80 ms | 289, 232, 364 | 306 to 340 | 0 |
+| 650/s | Lag of 100 ms, as before | 409, 396, 279 | 619 to 864 | 13 to 17 |
+| | **40 ms** | 430, 428, 431 | 366 to 454 | 0 |
+| 5,000/s | An asker passes on two refusals for each answer, and four a second, as before | 112, 163 | 561, 700 | 0 |
+| | **One, and two a second** | 128, 172 | 530, 587 | 0 |
+
+An earlier run had found 250 ms worse than 500, but it compared two cold clusters. The short targets apply only while queries are refused, since a busy network can need more than 200 ms without any overload.
+
+On one warm cluster that answered 535 of 550 queries a second, a target of 200 ms and a lag of 50 ms gave 585 and 531 at 1,500/s, and 346 and 356 at 4,000/s. That is the whole capacity at 2.7 times it,
+and **65% at 7 times, which misses the 70% at 10 times.** Refusals take the same 4 cores there.
+
+### Before and after
+
+The same network from a cold start, on 8 shared cores at load averages of 70 to 180. The builds alternated, and differ only in admission. The last columns followed on 4 cores, for 10 s each.
+
+| Build | Complete a second at 250/s, in each 10 s | At 450/s | At 1,350/s | At 4,500/s; p99 |
+| --- | --- | --- | --- | --- |
+| After | 66, 160, 202, 251, 229, 244, 250, 244 | 233 | 174 | 154; 4.8 s |
+| `79932dea` | 4, 14, 32, 55, 97, 179, 190, 227 | 168 | 176 | 83; 8.7 s |
+| After | 2, 11, 29, 52, 88, 240, 238, 243 | 256 | 326 | 220; 1.0 s |
+| `79932dea` | 12, 33, 104, 194, 118, 192, 154, 222 | 179 | 273 | 50; 6.4 s |
+
+The first 40 s follow the machine's load more than the build. Near capacity the old build kept refusing 20 to 88 queries a second in the last 30 s, and the new one 0 to 3.
+The latencies beyond the timeout of 2 s are from the schedule of a client that shared its cores too; whether a peer sent anything late was not separated from that.
+
+### The test of missed deadlines
+
+Commit `02401382` replaced `manyConcurrentMissesOfTheDeadlineAreAnOverload`, when such misses stopped turning into 429. A check by someone else found the replacement **less strict**: it asserted no status,
+so most of the queries could have ended with any error. It also polled for a throttle that lasted 250 ms, which a busy machine could miss. It now requires `deadline_exceeded` for every query,
+and reads the throttle as each one ends.

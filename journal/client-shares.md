@@ -57,3 +57,28 @@ The asker of a subquery now names its client too, and each asking peer's turn at
 | One each | 61, 103, 73 | 46, 61, 40 | 27, 26, 13; 1.2, 1.5, 3.1 s; 1, 1, 3 |
 
 The shares are not equal: five times the connections still get 1.3 to 1.8 times the answers. A member's first queue, for subqueries of under 10 ms, stays first in, first out.
+
+## Shares by cost
+
+Turns count queries, and apply only once queries wait. A user with 16 connections never filled a queue, and still took the cores. `ClientShares` gives each client a congestion window at each coordinator.
+It replaces the limit for one SQL text, whose signal it keeps. A query's cost is the time for which it holds its permit, which includes its members' work.
+
+The stress scenario `heavy_user`: 40 live peers on 8 cores that other work shared, and the others' p99 in ms. Each row is one run, and the noise between them is large.
+
+| Build | Alone | Beside lookups | Scans | Exports | Deep pages |
+| --- | --- | --- | --- | --- | --- |
+| `79932dea`, 40/s | 99 | 230 | 383 | 1,231; 5% failed | 1,465; 2% failed |
+| First version, 40/s | 80 | 181 | 255 | 611 | 168 |
+| Chosen, 60/s | 62 | 86 | 128 | 1,516; 6% failed | 211 |
+| The same cluster, a floor of 2 queries and contention from 0.3 ms | 66 | 81 | 91 | 319 | 219 |
+| The same cluster without shares | 43 | 97 | 329 | 859 | 527; 5% failed |
+| Also one large query for each busy client (dropped; commit `543a62b1`), twice | 71; 52 | 113; 65 | 204; 75 | 1,450; 439 | 541; 166 |
+
+**Lookups and scans about double the others' p99, and exports and deep pages still miss that.** One export keeps 40 members, a relay and the coordinator's collector busy on the same cores, so no window is small enough.
+The failures beside exports in the chosen version were all in the first 3.5 s: the window that the scans had earned let 16 start at once. Lower thread priorities for costly work were not tried.
+The stricter setting was not chosen, because it would throttle a portal that sends most of a network's queries while its cores are half idle.
+
+Two versions took ordinary clients for costly ones:
+
+- The usual cost followed more slowly than each client's, so an overload made all clients costly, and a sixth of the queries were refused for their share.
+- A client's cost followed its last few queries. Cached and fetching queries differ a hundredfold, and near capacity about 1% of the queries were refused for their share. It is now a mean over 2 s.

@@ -91,3 +91,17 @@ it needs the registry, and by the usual target of √n it would make five more c
 A member that is granted the role later still takes its first queries cold: 37% failed for 5 s.
 
 With 40 peers, snapshots and two mirrors, a restart in turn of all role holders and six other members failed none of 1,215 queries. After a kill of all 40, the start took 38 s, and all 880 queries of the 30 s from the last `/ready` were complete.
+
+## Handing over to a cold coordinator
+
+A query that all coordinators declined was forced on the asker's first choice, which then took every query for 2 s. That was often the coldest one, although a stand-in or a coordinator in its ramp-up was warm.
+Those now come first. The stress scenario `lose_coordinators`, with 70 snapshot members at 30 queries a second, one run each:
+
+| Phase | Complete before | After |
+| --- | --- | --- |
+| The 15 s after a member is granted the role | 87.3% | 100% |
+| The 10 s in which the two old coordinators start | 80.2% | 100% |
+
+The last failure after the loss of both coordinators came after 6.7 and 5.4 s. A rolling restart of the voters, relays, coordinators and six other members failed none of 1,444 queries.
+
+`bench --role-fault kill` on 80 snapshot members of `irregular` at 60 queries a second failed none of the 3,667 queries in that minute. Their p99 was 337 ms, against 70 to 153 ms in each 10 s of the next minute, on a cluster that was still warming up.

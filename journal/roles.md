@@ -17,3 +17,10 @@ the role again, so a candidate must report the current directory and no term. A 
 
 A renewed certificate arrives as two files. The first check that they match failed on every EC key, because Netty parsed the key with Bouncy Castle and
 the JDK refused to sign with it. The key is now converted first.
+
+## Growth without volunteers
+
+A network with coordinators gains more only from approved volunteers or grants, so its capacity does not grow with the default settings. Both ways to change that were rejected by argument:
+
+- Granting the role to any member shows it others' queries and rows without an approval, and its heap has 512 MB.
+- Granting it to the voters adds at most five, with 1 GB each. Every query waits for the voters, and on a shared host [further coordinators cost capacity](second-engine-runs.md#the-number-of-coordinators).
