@@ -19,6 +19,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.logic.WordDisjunction;
+import org.peerquery.model.BitSets;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -91,7 +92,7 @@ final class FetchPlanner {
       }
       List<RecordFetch> goalFetches = fetchesByFeatures.get(filteredFeatures);
       if (goalFetches == null) {
-        goalFetches = findFetches(listBits(filteredFeatures));
+        goalFetches = findFetches(BitSets.listIndexes(filteredFeatures));
         if (goalFetches == null) {
           return null;
         }
@@ -120,15 +121,6 @@ final class FetchPlanner {
       }
     }
     return conditions.isEmpty() ? null : List.of(findFetch(conditions));
-  }
-
-  private static int[] listBits(BitSet bits) {
-    int[] indexes = new int[bits.cardinality()];
-    for (int position = 0, index = -1; position < indexes.length; position++) {
-      index = bits.nextSetBit(index + 1);
-      indexes[position] = index;
-    }
-    return indexes;
   }
 
   /** Returns false if {@code goal} has no row that passes the filters. */

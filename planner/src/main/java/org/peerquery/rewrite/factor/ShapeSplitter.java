@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import org.peerquery.model.BitSets;
 import org.peerquery.rewrite.factor.ProjectionShape.Cell;
 import org.peerquery.rewrite.factor.ProjectionShape.Part;
 import org.peerquery.rewrite.factor.ProjectionShape.Split;
@@ -67,7 +68,7 @@ final class ShapeSplitter {
   /** Moves the groups that must read the same result of a factor into {@code added}. */
   private static void addGroup(Group added, List<Group> groups, SlotMap unfolding) {
     BitSet connecting = new BitSet();
-    for (int index : listIndexes(added.factors())) {
+    for (int index : BitSets.listIndexes(added.factors())) {
       connecting.set(index, unfolding.getShapes().get(index).connectsColumns());
     }
     for (Iterator<Group> iterator = groups.iterator(); iterator.hasNext(); ) {
@@ -84,7 +85,7 @@ final class ShapeSplitter {
   private static Part createPart(
       Group group, Cell[] composedCells, SlotMap unfolding, ConversionTable table) {
     List<SlotMap.FactorShape> shapes = unfolding.getShapes();
-    int[] factorIndexes = listIndexes(group.factors());
+    int[] factorIndexes = BitSets.listIndexes(group.factors());
     int[] firstSlots = new int[shapes.size()];
     int slotCount = 0;
     for (int index : factorIndexes) {
@@ -92,7 +93,7 @@ final class ShapeSplitter {
       slotCount += shapes.get(index).slotCount();
     }
     long[] readSlots = new long[shapes.size()];
-    int[] cellIndexes = listIndexes(group.cells());
+    int[] cellIndexes = BitSets.listIndexes(group.cells());
     List<Cell> cells = new ArrayList<>();
     for (int cellIndex : cellIndexes) {
       Cell cell = composedCells[cellIndex];
@@ -114,15 +115,5 @@ final class ShapeSplitter {
               : readSlots[index];
     }
     return new Part(factorIndexes, usedSlots, table.internShape(cells), cellIndexes);
-  }
-
-  /** Uses no stream, which would take longer than the rest of a split. */
-  private static int[] listIndexes(BitSet bits) {
-    int[] indexes = new int[bits.cardinality()];
-    for (int position = 0, index = -1; position < indexes.length; position++) {
-      index = bits.nextSetBit(index + 1);
-      indexes[position] = index;
-    }
-    return indexes;
   }
 }
