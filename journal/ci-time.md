@@ -26,7 +26,16 @@ Two waits preceded the pool of test JVMs. Both now run beside it, each on a copy
 | The analysis, after the builds had ended | 74, on the idle machine |
 | The profile `transport-fallbacks`, which repeats two classes twice in the module `rpc` | 124, at a load average of 140 |
 
-The whole check has not been timed on the idle machine since.
+| Stage, in seconds, one run each | 3,989 Java tests, idle machine | 4,139 Java tests, load average 40 to 155 |
+| --- | --- | --- |
+| Build | 35 | 72 |
+| Java tests | 432 | 668 |
+| Beside them: the console's tests | 192 | 306 |
+| Beside them: the transport tests | 141 | 222 |
+| Exclusive tests | 294 | 315 |
+| Whole check | 761 | 1,057 |
+
+So the idle machine needs 12.7 minutes, and the aim is not met. The exclusive tests hardly depend on the load. `DocumentationTest` takes 128 to 171 s of their time, and `RecordedRunTest` 60 s.
 
 Splitting the longest classes was rejected. At a load average of 140, the classes that had ended by the time of `SnapshotRestoreTest` (471 s) and `AddressCommandTest` (435 s) already summed to 4,400 s,
-or 490 s for each of nine JVMs, with a quarter of the classes still to run. So the total work bounds the pool, and no single class does. The exclusive tests are the next to shorten, starting with `DocumentationTest`.
+or 490 s for each of nine JVMs, with a quarter of the classes still to run. So the total work bounds the pool, and no single class does. The exclusive tests are the next to shorten.
