@@ -308,13 +308,15 @@ final class KeptSearch implements LazySubquery.Screen {
     }
   }
 
-  /** Lists the factors of the goal of a trace entry at {@code node}. */
+  /**
+   * Lists the factors of the goal of a trace entry at the peer of {@code node}. A repair can have
+   * moved a root entry to another node of that peer.
+   */
   List<Factor> listFactors(int entry, CompiledGraph.Node node) {
     return trace
         .getGoals()
         .listFactors(
-            node.getIndex(),
-            trace.getGoalIndex(node, entry),
+            trace.getGoalPosition(entry),
             trace.getGraph().getPeer(node.getPeerIndex()).getFactors());
   }
 

@@ -143,9 +143,10 @@ public final class GoalStore {
   }
 
   /** Lists the factors of a goal in the order of their ids. {@code factors} must be its own. */
-  public List<Factor> listFactors(int nodeIndex, int goalIndex, FactorTable factors) {
-    int[] factorIds = listFeatures(getPosition(nodeIndex, goalIndex));
-    Arrays.setAll(factorIds, index -> getFactorId(blocks[nodeIndex], factorIds[index]));
+  public List<Factor> listFactors(long position, FactorTable factors) {
+    int[] block = blocks[(int) (position >> Integer.SIZE)];
+    int[] factorIds = listFeatures(position);
+    Arrays.setAll(factorIds, index -> getFactorId(block, factorIds[index]));
     Arrays.sort(factorIds);
     List<Factor> listed = new ArrayList<>(factorIds.length);
     for (int factorId : factorIds) {
