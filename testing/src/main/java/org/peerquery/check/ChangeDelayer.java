@@ -104,12 +104,15 @@ final class ChangeDelayer {
     List<String> options = new ArrayList<>(client.cluster.jvmOptions());
     options.add("all=-Djdk.net.hosts.file=" + hostsFile.toAbsolutePath());
     Path directory = Path.of(peer.stateDir());
-    return new PeerLauncher(new RuntimeCache(stateDirectory.resolve("cache")), options)
+    RuntimeCache cache = new RuntimeCache(stateDirectory.toAbsolutePath().resolve("cache"));
+    return new PeerLauncher(cache, options)
         .createProcessBuilder(
             peer.name(),
             MemberDirectory.loadDirectory(directory),
             new StateDirectory(directory),
             client.network.getPeerConfigFile(peer.name()))
+        // In another working directory, 'cluster start' takes it for a copy and starts no peer.
+        .directory(directory.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("peer.log").toFile()))
         .start();
