@@ -26,6 +26,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [SEARCH and the search box](search.md)
 - [Hierarchies](hierarchies.md)
 - [Drafts from meanings](draft-meanings.md)
+- [Where columns arrive, and what a repair would regain](losses.md)
 
 ## Planning
 
@@ -43,6 +44,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Letting the located records decide the tests](data-first-search.md)
 - [The cost of planning on a real stream](planning-cost.md)
 - [Plans projected from one wide plan of each asker](shared-plans.md)
+- [The searches of a whole stream](search-stream.md)
 
 ## Execution
 
@@ -52,7 +54,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Screening at the coordinator, and routing to snapshots](routing.md)
 - [Predicting results at the relay](predicted-results.md)
 - [Shared goals and shared lookups](shared-lookups.md)
-- [Filters of semi-joins](semi-join-filters.md)
+- [Filters of semi-joins](semi-join-filters.md), which [requested filters](routing-index.md) replaced
 - [The cost of a subquery at an ordinary peer](subquery-cost.md)
 - [Execution on the hard generator](hard-execution.md)
 - [Joins across peers](joins.md)
@@ -70,6 +72,9 @@ Each file records one design decision: the problem, the options that were tried 
 - [A record cache that holds the working set](compact-cache.md)
 - [Fetching a value once for two coordinators](record-sharing.md)
 - [Records and filters that outlast a commit](live-commits.md)
+- [The last step without a subquery](last-step.md)
+- [Which members a query asks](routing-index.md)
+- [The tail and the cost of live members](live-tail.md)
 
 ## Coordinators and clients
 
@@ -77,6 +82,8 @@ Each file records one design decision: the problem, the options that were tried 
 - [Choosing a coordinator](coordinator-choice.md)
 - [Admission control](admission.md)
 - [Shares of the load for tokens](client-shares.md)
+- [One memory budget](memory-budget.md)
+- [The heap of a coordinator](coordinator-heap.md)
 - [Late responses](deadlines.md)
 - [Confirming the version of a query](version-confirmation.md)
 - [The HTTP server](http-server.md)
@@ -103,6 +110,9 @@ Each file records one design decision: the problem, the options that were tried 
 - [Importing standard formats](standard-formats.md)
 - [Publishes that follow the change](snapshot-overlays.md)
 - [Word search in a live SQLite database](live-words.md)
+- [Loading a snapshot without SQL](snapshot-bulk-load.md)
+- [Indexes of converted values](value-indexes.md)
+- [Pages and counts at a member of 2 GB](large-pages.md)
 
 ## Registry and transport
 
@@ -128,6 +138,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [One JVM for each of 800 peers](peer-jvm.md)
 - [Real machines](real-machines.md)
 - [Snapshots on real machines](snapshots-on-machines.md)
+- [The query engine on 200 small machines](engine-on-machines.md)
 - [Runs on the first generator](simple-benchmark.md)
 - [A generator that does not share the planner's habits](hard-generator.md)
 - [How the benchmark knows the right answers](benchmark-oracle.md)
