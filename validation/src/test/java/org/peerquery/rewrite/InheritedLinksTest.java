@@ -77,6 +77,30 @@ final class InheritedLinksTest {
         .contains(new ColumnId(1, 0));
   }
 
+  @Test
+  void repairedPlanOfAnAskerWithTwoNodesHasTheExclusionsOfANewPlan() {
+    Layout layout = TestLayouts.parseKeyedLayout("unit: code key, title", "part: unit_code, v");
+    List.of("a", "b", "c", "d", "e", "f").forEach(peer -> layouts.put(peer, layout));
+    addMapping("INSERT INTO b.unit SELECT * FROM a.unit;");
+    addMapping("INSERT INTO b.unit SELECT * FROM c.unit; INSERT INTO b.part SELECT * FROM c.unit;");
+    addMapping("INSERT INTO a.part SELECT * FROM d.part;");
+    addMapping("INSERT INTO c.part SELECT * FROM e.part;");
+    MappingGraph graph = new MappingGraph(1, layouts, new TreeMap<>(mappings), new TreeMap<>());
+    addMapping("INSERT INTO b.unit SELECT * FROM f.unit;");
+    MappingGraph edited = new MappingGraph(2, layouts, mappings, new TreeMap<>());
+    assertThat(countNodes(graph)).isEqualTo(layouts.size() + 1);
+    Planner planner = new Planner();
+    List<Exclusion> earlier = planTitles(planner, graph).exclusions().get();
+
+    List<Exclusion> repaired = planTitles(planner, edited).exclusions().get();
+
+    assertThat(repaired)
+        .isEqualTo(planTitles(new Planner(), edited).exclusions().get())
+        .isSubsetOf(earlier)
+        .flatExtracting(Exclusion::peers)
+        .containsExactly("d", "e");
+  }
+
   /** Returns a cycle of table-by-table copies, of which each omits another child table. */
   private MappingGraph createCopies(IntFunction<String> getColumnName) {
     List<String> tables = new ArrayList<>(List.of("unit: code key, title"));
@@ -115,14 +139,13 @@ final class InheritedLinksTest {
   }
 
   private static GoalPlan planTitles(MappingGraph graph) {
+    return planTitles(new Planner(), graph).goalPlans().values().iterator().next();
+  }
+
+  private static QueryPlan planTitles(Planner planner, MappingGraph graph) {
     Query query =
         new QueryParser()
             .parseQuery("SELECT title FROM unit", List.of(), "b", graph.getLayout("b"));
-    return new Planner()
-        .planQuery(graph, "b", query, Deadline.afterMillis(120_000))
-        .goalPlans()
-        .values()
-        .iterator()
-        .next();
+    return planner.planQuery(graph, "b", query, Deadline.afterMillis(120_000));
   }
 }
