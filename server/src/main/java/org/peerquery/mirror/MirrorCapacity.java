@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.peerquery.model.DiskReserve;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Tasks;
@@ -13,8 +14,6 @@ import org.peerquery.registry.protocol.Tasks;
  * mirror_capacity}. It also leaves the member free space for its own state. Thread-safe.
  */
 final class MirrorCapacity {
-  private static final long DISK_RESERVE_BYTES = 128 << 20;
-
   private final long capacityBytes;
   private final Path stateDirectory;
   private final Map<String, Long> storedBytesByOwner = new HashMap<>();
@@ -62,7 +61,7 @@ final class MirrorCapacity {
     long reservedBytes = sumValues(reservedBytesByOwner);
     return Math.min(
             capacityBytes - sumValues(storedBytesByOwner),
-            stateDirectory.toFile().getUsableSpace() - DISK_RESERVE_BYTES)
+            DiskReserve.countAvailableBytes(stateDirectory))
         - reservedBytes;
   }
 

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DiskReserve;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.record.FilterDefinition;
@@ -30,13 +33,23 @@ public final class FilterDirectory {
   private static final String SUFFIX = ".filter";
 
   private final Path directory;
+  private final LongSupplier availableBytes;
+
+  /** The final sizes of the files that are being written. */
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   /** By member, its complete files. Null until the directory is first read. */
   private @Nullable Map<String, Map<FilterDefinition, FilterWords>> filtersByMember;
 
   /** {@code directory} is created when a filter first needs it. */
   public FilterDirectory(Path directory) {
+    this(directory, () -> DiskReserve.countAvailableBytes(directory));
+  }
+
+  /** {@code availableBytes} supplies the disk space that new files may use. */
+  FilterDirectory(Path directory, LongSupplier availableBytes) {
     this.directory = directory;
+    this.availableBytes = availableBytes;
   }
 
   /** Returns the filters of {@code member} that have a file, which may be of any state. */
@@ -44,7 +57,12 @@ public final class FilterDirectory {
     return Map.copyOf(loadFilters().getOrDefault(member, Map.of()));
   }
 
-  /** The caller passes the finished words to {@link #replaceFilters} or {@link #deleteFiles}. */
+  /**
+   * The caller passes the finished words to {@link #replaceFilters} or {@link #deleteFiles}.
+   *
+   * @throws IOException also if the file, with the unfinished ones, would use the {@link
+   *     DiskReserve}
+   */
   FilterWriter createWriter(String member, FilterDefinition definition, int wordCount)
       throws IOException {
     byte[] trailer =
@@ -54,13 +72,26 @@ public final class FilterDirectory {
             .build()
             .toByteArray();
     Files.createDirectories(directory);
-    return FilterWriter.createFileWriter(
-        directory.resolve(UUID.randomUUID() + SUFFIX),
-        wordCount,
-        ByteBuffer.allocate(trailer.length + Integer.BYTES)
-            .put(trailer)
-            .putInt(trailer.length)
-            .flip());
+    long byteCount = (long) wordCount * Long.BYTES;
+    long requiredBytes = reservedBytes.addAndGet(byteCount);
+    try {
+      if (requiredBytes > availableBytes.getAsLong()) {
+        throw new IOException(
+            "a filter of %d bytes would leave less than %d bytes free in %s"
+                .formatted(byteCount, DiskReserve.RESERVE_BYTES, directory));
+      }
+      return FilterWriter.createFileWriter(
+          directory.resolve(UUID.randomUUID() + SUFFIX),
+          wordCount,
+          ByteBuffer.allocate(trailer.length + Integer.BYTES)
+              .put(trailer)
+              .putInt(trailer.length)
+              .flip(),
+          () -> reservedBytes.addAndGet(-byteCount));
+    } catch (IOException e) {
+      reservedBytes.addAndGet(-byteCount);
+      throw e;
+    }
   }
 
   /** Makes those of {@code filters} that have a file the member's, and deletes its other files. */

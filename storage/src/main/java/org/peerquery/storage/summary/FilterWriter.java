@@ -22,10 +22,13 @@ public abstract sealed class FilterWriter implements AutoCloseable {
     return new HeapWriter(wordCount);
   }
 
-  /** Creates {@code file}, which stays only if the filter is finished. {@code trailer} ends it. */
-  static FilterWriter createFileWriter(Path file, int wordCount, ByteBuffer trailer)
-      throws IOException {
-    return new MappedWriter(file, wordCount, trailer);
+  /**
+   * Creates {@code file}, which stays only if the filter is finished. {@code trailer} ends it.
+   * {@code closeListener} runs when the writer is closed.
+   */
+  static FilterWriter createFileWriter(
+      Path file, int wordCount, ByteBuffer trailer, Runnable closeListener) throws IOException {
+    return new MappedWriter(file, wordCount, trailer, closeListener);
   }
 
   /**
@@ -37,7 +40,8 @@ public abstract sealed class FilterWriter implements AutoCloseable {
     try (FilterWriter writer =
         words.remaining() < MIN_FILE_BYTES
             ? new HeapWriter(wordCount)
-            : new MappedWriter(directory.resolve(UUID.randomUUID() + ".tmp"), wordCount, null)) {
+            : new MappedWriter(
+                directory.resolve(UUID.randomUUID() + ".tmp"), wordCount, null, () -> {})) {
       long[] blockHashes = new FilterWords(words).getBlockHashes();
       writer.writeBytes(0, words);
       return writer.finishWords(blockHashes);
@@ -74,14 +78,17 @@ public abstract sealed class FilterWriter implements AutoCloseable {
     private final Path file;
     private final int byteCount;
     private final @Nullable ByteBuffer trailer;
+    private final Runnable closeListener;
     private final FileChannel channel;
     private boolean isFinished;
 
     /** Without a {@code trailer}, the file loses its name at once. */
-    MappedWriter(Path file, int wordCount, @Nullable ByteBuffer trailer) throws IOException {
+    MappedWriter(Path file, int wordCount, @Nullable ByteBuffer trailer, Runnable closeListener)
+        throws IOException {
       this.file = file;
       this.byteCount = wordCount * Long.BYTES;
       this.trailer = trailer;
+      this.closeListener = closeListener;
       Set<StandardOpenOption> options =
           EnumSet.of(
               StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -111,6 +118,7 @@ public abstract sealed class FilterWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+      closeListener.run();
       channel.close();
       if (!isFinished) {
         Files.deleteIfExists(file);

@@ -86,6 +86,23 @@ class FilterDirectoryTest {
   }
 
   @Test
+  void filterThatWouldUseTheDiskReserveIsLeftOutUntilAnUnfinishedFileIsClosed() throws IOException {
+    FilterDirectory files = new FilterDirectory(directory, BEFORE::getByteCount);
+    try (SummaryTransfer unfinished = startTransfer(BEFORE, files);
+        SummaryTransfer refused = startTransfer(BEFORE, files)) {
+      assertThat(unfinished.listNextBlocks()).isNotEmpty();
+
+      assertThat(runTransfer(refused, BEFORE)).isEqualTo(SMALL_FILTER_BYTES);
+      assertThat(refused.finishSummary().hasFilter(0, 0)).isFalse();
+      assertThat(listFiles()).hasSize(1);
+    }
+    try (SummaryTransfer transfer = startTransfer(BEFORE, files)) {
+      runTransfer(transfer, BEFORE);
+      assertSameFilters(transfer.finishSummary(), BEFORE);
+    }
+  }
+
+  @Test
   void filterWhoseWritesFailIsLeftOut() throws IOException {
     try (SummaryTransfer transfer = startTransfer(BEFORE, directory)) {
       byte[] blocks = SummaryTransfer.readBlocks(BEFORE, transfer.listNextBlocks());
@@ -111,12 +128,11 @@ class FilterDirectoryTest {
   }
 
   private static SummaryTransfer startTransfer(DataSummary source, Path filterDirectory) {
-    return new SummaryTransfer(
-        SummaryTransfer.createOutline(source),
-        null,
-        new FilterDirectory(filterDirectory),
-        "bonn",
-        _ -> {});
+    return startTransfer(source, new FilterDirectory(filterDirectory));
+  }
+
+  private static SummaryTransfer startTransfer(DataSummary source, FilterDirectory files) {
+    return new SummaryTransfer(SummaryTransfer.createOutline(source), null, files, "bonn", _ -> {});
   }
 
   private List<Path> listFiles() throws IOException {

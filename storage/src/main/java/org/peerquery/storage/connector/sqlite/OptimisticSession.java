@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.DiskReserve;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
@@ -40,9 +41,6 @@ public final class OptimisticSession implements Session {
 
   private static final long WRITER_CHECK_MILLIS = 50;
   private static final int COPY_BUFFER_BYTES = 256 << 10;
-
-  /** Free space that a copy leaves for the export's diff and the peer's other files. */
-  private static final long DISK_RESERVE_BYTES = 128 << 20;
 
   private final SqliteFileWatch watch;
   private final LockedAccess access;
@@ -162,8 +160,8 @@ public final class OptimisticSession implements Session {
   }
 
   private void copyDatabase(FileStatus database, Path file) throws IOException, SQLException {
-    long neededByteCount = database.size() + DISK_RESERVE_BYTES;
-    if (file.toFile().getUsableSpace() < neededByteCount) {
+    if (DiskReserve.countAvailableBytes(file) < database.size()) {
+      long neededByteCount = database.size() + DiskReserve.RESERVE_BYTES;
       throw new IOException("the copy needs " + neededByteCount + " free bytes");
     }
     byte[] buffer = new byte[COPY_BUFFER_BYTES];
