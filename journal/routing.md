@@ -19,7 +19,7 @@ The coordinator holds the summaries and screens before assembly. What remains fo
 | Which check serves a query | One whose sweep began after the query, on the coordinator's clock | The relay's log of arrivals, which served a check that the relay started. It is deleted. |
 | What a failed check does | The peer is unreached. | Sending the subquery. Under overload all checks time out, and each query would then send 800 subqueries. |
 | Transfer after a commit | Hashes of blocks of 2 KiB, and then the missing blocks | Deltas against the previous filter. The peer would keep each base, and a coordinator that missed one would copy all. |
-| Who serves the coordinators | The relay, with a cache of blocks | The peer directly, with 5,600 TLS connections at 800 peers |
+| Who serves the coordinators | For a live member, the relay, with a cache of blocks. For a snapshot, the replica, over the connection of the record fetches: its large filters saturated one-core relays. That change was not measured. | A live member directly, with 5,600 TLS connections at 800 peers |
 | When to fetch | After a number of subqueries that grows with the last fetch and with fruitless ones | A timer, which polls idle networks and lags in busy ones |
 | Where cached rows live | At the relay, which all coordinators share | At the coordinator. Its key needs the assembled subquery, so it would save only the shipping. |
 | A peer that its relay cannot reach | Probes in the background, and then a detour | A second relay in the query. Most such peers are down, so it would double the wait. |

@@ -285,7 +285,9 @@ final class SummaryStore {
     SummaryFetch fetch =
         new SummaryFetch(
             transport,
-            router.selectNextHop(request.getPeer()),
+            manifest == null
+                ? router.selectNextHop(request.getPeer())
+                : router.selectDirectHop(request.getPeer()),
             request.build(),
             manifest == null ? transport.getEventLoop() : Thread::startVirtualThread);
     var _ =

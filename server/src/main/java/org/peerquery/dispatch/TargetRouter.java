@@ -124,6 +124,12 @@ final class TargetRouter {
     return relay.equals(transport.getLocalName()) ? peer : relay;
   }
 
+  /** Returns the detour that immediate calls to {@code peer} take, or else {@code peer}. */
+  String selectDirectHop(String peer) {
+    String relay = directDetours.findRelay(peer);
+    return relay == null || relay.equals(transport.getLocalName()) ? peer : relay;
+  }
+
   private List<String> listDetourRelays() {
     return Stream.concat(
             groupSupplier.get().getRelays().stream().filter(relay -> !transport.isSuspected(relay)),

@@ -120,7 +120,7 @@ class ReplicaCallsTest {
 
   @Test
   void snapshotIsReadWithoutItsRelay() throws SQLException {
-    addSnapshot(OWNER_INDEX, 1, "Kant");
+    NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
     AtomicInteger relayedCount = new AtomicInteger();
     for (int index = 1; index <= 2; index++) {
       network.replaceRelaying(
@@ -132,12 +132,14 @@ class ReplicaCallsTest {
     }
 
     assertThat(findName(pinSnapshot(1), "Kant")).isEqualTo(createResult(1, "Kant"));
+    // These relays have no handler for summary requests.
+    waitForScreening(pinSnapshot(1), snapshot);
     assertThat(relayedCount).hasValue(0);
   }
 
   @Test
   void ownerThatTheCoordinatorCannotReachIsReadThroughARelay() throws SQLException {
-    addSnapshot(OWNER_INDEX, 1, "Kant");
+    NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
     StaticAddressBook directory = network.detachDirectory(0);
     Member owner = Objects.requireNonNull(directory.findMember(OWNER));
     network.getPeer(7).close();
@@ -148,6 +150,7 @@ class ReplicaCallsTest {
     waitUntil(
         "a detour is found",
         () -> findName(pinSnapshot(1), "Kant").equals(createResult(1, "Kant")));
+    waitForScreening(pinSnapshot(1), snapshot);
   }
 
   @Test
