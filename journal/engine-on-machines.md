@@ -11,7 +11,7 @@ it has no delay between sites; and it cannot lose power. 200 members is the size
 ## Answer
 
 **With snapshots the rate holds after about ten minutes of load, but the latency and CPU targets are missed:** 99.4 to 99.8% of the answers were complete, with a p50 of 122 to 136 ms,
-a p99 of 900 to 1,121 ms and 112 to 119 ms of CPU time a query. A power loss and the loss of a site cost under 1% of the answers. No checked answer was wrong.
+a p99 of 900 to 1,121 ms and 112 to 119 ms of CPU time a query. During a power loss 99.8% were complete, and during the loss of a site 99.0%. **Live members did not hold even 100 queries a second** in a short run. No checked answer was wrong.
 
 ## What ran
 
@@ -33,7 +33,7 @@ No member had 2 GB: its copies would have fit neither the disks nor the time. In
 | --- | --- |
 | 2 | All peers run, and publish. |
 | 4 | The 100 small members are ready. One large member that was watched has built its snapshot of 2.1 GB, in about 110 s. |
-| 7 to 20 | The large members become ready as their mirrors finish; half of them by minute 11. |
+| 7 to 20 | The large members become ready as their mirrors finish; half of them by minute 12. |
 | 18 | The load begins. |
 
 **The copies crossed between sites at about one chunk of 64 KiB a round trip.** One ran at 1.4 MB/s, while the mirror's thread for it took 1% of a core. The probable cause is that `TransferWindow` counts
@@ -56,8 +56,8 @@ The rows are consecutive runs on one network, with pauses of up to 90 s. The las
 | 15, for 30 s | 600 | 92.0% | 390 | The timeout | 94, 42 |
 | 16, for 30 s | 800 | 77.8% | 854 | 2,422 | 84, 38 |
 
-**Roofline.** The client is 21 ms from the average asker. Most queries then need a coordinator, the voters and a fetch from the farthest site, at 40 to 60 ms. So a median near 100 ms is distance, and a p99 of 100 ms is out of reach here.
-The rest of the tail is not. Once warm, coordinators' machines were 30 to 84% busy and the others 27% on average, but a few were always at 100%, and each query waits for its slowest member.
+**Roofline, estimated.** The client is 21 ms from the average asker. Most queries then need a coordinator, the voters and a fetch from the farthest site, at 40 to 60 ms. So a median near 100 ms is distance, and a p99 of 100 ms is out of reach here.
+The rest of the tail is not. Once warm, 16 sampled coordinators' machines were 30 to 84% busy and the others 27% on average, but a few were always at 100%, and each query waits for its slowest member.
 
 ## Faults, at 400 queries a second
 
@@ -72,7 +72,21 @@ The rest of the tail is not. Once warm, coordinators' machines were 30 to 84% bu
 The six machines lost their unsynced writes within 7 s, and their peers were started 30 s later. They were ready after 11 to 44 s, without a command. One edit took 19 s meanwhile, against 2 to 7 s otherwise.
 An edit at a member of site B waited for its return, and held up the later ones, so no edit was tried at the other sites during the cut. No query was asked at a member that was declared down.
 
-## Bottlenecks
+## Live members
+
+All peers were then restarted at once with `--publish live`, on the same databases and without commits. **Neither run is a steady state,** and there was no time to profile them.
+
+| Minutes of load | Rate | Members that still had a snapshot | Complete | Partial | Refused | CPU a query, ms: all, ordinary members |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 to 3 | 400 | About 90 | 0.3% | 39% | 61% | 211, 105 |
+| 3.5 to 4 | 100 | At most 6 | 23%, and 31% in the last 10 s | 76% | 1.2% | 773, 549 |
+
+In the second run, 91% of the served queries needed an assembled subquery, against under 1% with snapshots, and most partial answers were timeouts of running members.
+
+**The switch itself was slow.** The members took about two minutes to become ready, while the registry recorded their addresses and the loss of all mirrors. The load began with up to 28 not ready. A watched member's publish timed out at the leader,
+and 89 members were still snapshots after six minutes. A publish on command switched most of them within 45 s.
+
+## Bottlenecks with snapshots
 
 None of these was changed for this run.
 
@@ -81,7 +95,7 @@ None of these was changed for this run.
    One coordinator, which also held large copies, filled its disk with filters and went on answering. For all that, 71% of the planned subqueries remained candidates; 86% of those came from the cache, which left 23 fetches a query.
 2. **Twenty coordinators each warm up alone.** All were saturated for the first two minutes, while C2 took about half a core of each. In the third minute, planning was 57% of one coordinator's samples.
 3. **Planning came back in minutes 5 to 7.** It took 4,078 s in that run, against 478 s in the next at the same rate. An edit is the likely cause; it was not traced.
-4. **Background work competes with subqueries on one core.** Large members built requested filters late, from the sixth minute on, with 30 to 80% of their core. One such member and its mirror caused 2,600 of the 4,700
+4. **Background work competes with subqueries on one core.** Large members built requested filters in the first minute and again from the sixth on, with 30 to 80% of their core. One such member and its mirror caused 2,600 of the 4,700
    partial answers of that run. Building a mirror's copy took 67% of a core, with the same effect. A publish of an unchanged database took up to 38 s.
 5. **The limit is the coordinators.** At 600 and 800 queries a second, most failures were their refusals. The busiest got 3.6 times the work of the least busy.
 
