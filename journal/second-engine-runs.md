@@ -20,6 +20,7 @@ Each is a single run of 800 processes on 32 virtual EPYC threads at 400 queries 
 | | `a3df59c4` | 1 | 4% | 13, 28, 32, 47, 41, 43, 53 | 51, 31 |
 | | `f256361d` | 2 | 1% | 11, 24, 51, 57, 86, 89, 98, and 100 in the last 10 s | 63, 33 |
 | `irregular`, 104 | `54265a5f` | 2 | 5% | Lost: the run, with its start and audits, exceeded the 600 s that it was given | |
+| `irregular`, 104, form checked only | `79932dea` | 2 | | 10, 22, 36, 42, 58, 72, 85, 93, 96 | 68, 37 |
 | `hard`, 61 | `ece584dc` | 1 | 0% | 7, 24, 34, 38, 44, 44 | 43, 29 |
 | | `a3df59c4` | 2 | 12% | 5, 21, 28, 35, 46, 49, 57, 61 | 58, 46 |
 | | `475d49f8` | 2 | 0% | 10, 35, 50, 53, 76, 67, 61, 75 | 70, 59 |

@@ -6,4 +6,4 @@
 - **No fix exists that keeps the right answers of 0.2.0:** One mapping text serves a source whose rows with one value are two letters, and a source whose rows with one value are one record. Their layouts and rows can be equal up to names, and the right answers differ.
   Clause 2 would lose pairs of the second source in a `complete` answer. Counting the mapping as broken would take its rows out of all answers at the upgrade, also where no value repeats.
   Only the administrator can decide, so `network check` reports each such mapping.
-- **Test:** `CaseFilesTest.ambiguousKeyOfASavedMappingCrossesNoRows` is expected to fail.
+- **Test:** `CaseFilesTest.ambiguousKeyOfASavedMappingCrossesNoRows` was expected to fail, and has been removed since.
