@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// Measures a generated network under load, with one weak member or link at a time. See docs/dispatch.md.
+// Measures a generated network under load, with one weak member or link at a time. See docs/benchmark.md.
 import {
   cpSync,
   existsSync,

@@ -70,7 +70,7 @@ A query whose coordinator or gateway exits or falls silent is sent again once, o
 
 | Limit | Value | Beyond it |
 | --- | --- | --- |
-| Memory for the rows of all queries | A third of the coordinator's heap, plus 1 MiB a query. Large requests and [results in transit](../docs/dispatch.md#limits) count toward it, and the latter may raise the total to 40%. 100,000 rows of two text columns fit a heap of 256 MiB. | `partial`, `row_limit`; `overloaded` if other queries hold the memory |
+| Memory for the rows of all queries | A third of the coordinator's heap, plus 1 MiB a query. Large requests and [results in transit](../docs/querying.md#limits) count toward it, and the latter may raise the total to 40%. 100,000 rows of two text columns fit a heap of 256 MiB. | `partial`, `row_limit`; `overloaded` if other queries hold the memory |
 | Queries running at one coordinator | As many as it answers in a second, from 64 to 256. While its cores are saturated, as many as it answers in 500 ms, at least 16. Down to 4 while its network thread is over 100 ms behind. One asking peer gets three quarters at most. A query does not count while it waits for a plan, nor, unless the cores are saturated, while it waits for only the last tenth of its peers. | The query waits for up to a third of the remaining time; then 429 |
 | Searches for new plans at one coordinator | One for every two cores, or down to one for every eight while searches wait for a core; at least two. Small repairs after an edit do not count, nor does one search in the background. | The same |
 | Queries that hold or request more than 20,000 rows, at one coordinator | One for every four cores, at least one, for each asking peer; twice that in all. A query does not count once it has waited 500 ms for only stalled members. | The same |

@@ -88,7 +88,7 @@ If a column has two parents, is in two foreign keys to one table, or is its own 
 | Foreign key | How the peer finds the spelling | Cost |
 | --- | --- | --- |
 | To a unique key. Connected columns also need one collation, and an index that starts with each referenced column (in PostgreSQL, the primary or referenced key). | It looks up each row's parent. | The column's index serves only `=`, `IN` and joins, and only if it has the parent's collation. Under the Unicode collations of MariaDB and MySQL, a search for a value longer than the column scans it. |
-| Any other: to a view, to a column that is not unique, or between two collations of MariaDB or MySQL | The database lists the linked texts that differ, and the peer keeps them in memory. | A scan of the linked tables at each start and publish, and for the first subquery that reads the key after a commit. With a view, or without a [change token](../docs/databases.md#change-tokens), each such subquery scans. For large tables, make the parent unique or set `publish: snapshot`. |
+| Any other: to a view, to a column that is not unique, or between two collations of MariaDB or MySQL | The database lists the linked texts that differ, and the peer keeps them in memory. | A scan of the linked tables at each start and publish, and for the first subquery that reads the key after a commit. With a view, or without a [change token](../docs/databases.md#caches), each such subquery scans. For large tables, make the parent unique or set `publish: snapshot`. |
 
 With the second method, the child table is withheld if no spelling joins exactly the linked rows:
 

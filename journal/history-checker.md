@@ -530,7 +530,7 @@ Five peer processes on 6 cores of a shared machine, one trial each. The reply ha
 
 ### Limits under a small heap
 
-Requests at and past the limits on [SQL](../docs/sql.md#limits) and [answers](../docs/answers.md#limits) were sent to 8 SQLite peers with
+Requests at and past the limits on [SQL](../docs/sql.md#limits) and [answers](../docs/querying.md#limits) were sent to 8 SQLite peers with
 heaps of 128 MiB, and 64 MiB for ordinary peers. The 49 cases covered request size, nesting, rules, planning work, and the
 number and width of rows, with up to 16 requests at once. No peer ran out of memory, and the query after each case was
 complete. An [oversized value](../docs/databases.md#load) in any database gives `database_error`.
@@ -673,7 +673,7 @@ Each run on one machine had 8 cores. Omit `SNAPSHOTS` for live members only.
 SEED=311 SNAPSHOTS=1 bench/check-history target/mixed
 ```
 
-The others followed the steps for [several hosts](../docs/history-checker.md#several-hosts) for 480 s, after 20 s of unverified queries. Each machine had a peer, its recorder and both
+The others followed the steps for [several hosts](../docs/testing.md#the-history-checker) for 480 s, after 20 s of unverified queries. Each machine had a peer, its recorder and both
 database servers, on 2 cores; the coordinators among the 40 had 8. A recorder's seed was 100 times the network's, plus the host's index, plus 100,000 for each restart.
 
 | Machines | Relays, coordinators | `record` on each | At a snapshot member also |

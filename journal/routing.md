@@ -11,7 +11,7 @@ Snapshots needed more: a member that its summary excludes must cost no message a
 ## Design
 
 The coordinator holds the summaries and screens before assembly. What remains for a live member is one check, which starts at admission.
-[Dispatch](../docs/dispatch.md) describes the result.
+[Dispatch](../docs/architecture.md#dispatch) describes the result.
 
 | Question | Chosen | Rejected by reasoning, without a build |
 | --- | --- | --- |

@@ -59,7 +59,7 @@ about 10 ms of work (50 ms on a server) starts again on a second connection, and
 while no other subquery waits. There,
 askers take turns, and a full queue of 256 refuses the asker with the most waiting as `overloaded`. Once a subquery has waited there
 until its deadline, new ones are refused at once while the backlog lasts, unless they have more than 10 s left. Each connection works
-for at most `busy_percent` of the time, averaged over subqueries. A deadline or a cancelled query stops running SQL, except that [read of a column](../docs/databases.md#change-tokens). Cancelling takes a brief further connection. The subquery's own stays
+for at most `busy_percent` of the time, averaged over subqueries. A deadline or a cancelled query stops running SQL, except that [read of a column](../docs/databases.md#caches). Cancelling takes a brief further connection. The subquery's own stays
 open, unless the statement still runs a second later.
 
 On a server, the waiting quick subqueries share one transaction, and one statement for each indexed column that they look up.

@@ -46,7 +46,7 @@ main run had a p99 of 78 ms and 33 ms of CPU.
 In the run with pauses the median stayed high for the whole minute, for an unknown reason. Two more such runs, on a new cluster after 90 s of load, had a
 p50 of 56 and 51 ms and a p99 of 547 and 158 ms.
 
-While an SQLite file is unchanged, relays [predict most results](../docs/dispatch.md#live-members). A query took 0.09 SQL
+While an SQLite file is unchanged, relays [predict most results](../docs/architecture.md#snapshot-and-live-members). A query took 0.09 SQL
 executions a peer, and 0.22 with writes. Nothing is predicted for a database server.
 
 `cluster up` took 79 and 91 s, with existing start-up caches. A killed peer was ready again after 0.7 to 1.0 s. **A network
@@ -178,7 +178,7 @@ members, with PostgreSQL 15, in three alternating runs on 32 reserved threads, a
 In its second run at 400 a second, postgres_fdw fell behind and refused 21% of the queries; the table omits that run. By
 the medians, postgres_fdw has 7 times the p99 and 11 times the CPU time at 400 a second, and 5.1 and 3.5 times at 50.
 
-The databases do not change, so the relays [predict](../docs/dispatch.md#live-members) the results for repeated persons. A new
+The databases do not change, so the relays [predict](../docs/architecture.md#snapshot-and-live-members) the results for repeated persons. A new
 cluster costs more while its JVMs compile and those caches fill: 6.9 to 7.1 ms a query after 60 s, in three runs.
 
 ## Dispatch routes

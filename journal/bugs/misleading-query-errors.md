@@ -6,4 +6,4 @@
 - **Fix:** `FailureDiagnosis` reports the first as `unavailable`. It reports the second as `deadline_exceeded`, if the query started with under a second and under half of its timeout.
 - **Test:** `QueryRouterTest.queryOfASilentCoordinatorHasNoUnknownOutcome` and `slowUploadIsNotBlamedOnTheVoters`. `versionThatIsConfirmedTooLateGivesARefusalInsteadOfTimeouts` had used a slow upload to make its confirmation late, and now delays the confirmation itself.
 - **Real processes:** Both cases gave the new codes.
-- **Cost:** Not timed. Both queries are still refused with 503: one [may have ended its coordinator](../../docs/answers.md#limits), and the other has no time left.
+- **Cost:** Not timed. Both queries are still refused with 503: one [may have ended its coordinator](../../docs/querying.md#limits), and the other has no time left.

@@ -59,58 +59,41 @@ class DocumentationTest {
 
   @Test
   void readmeGetsToAnAnswer() throws Exception {
-    assertThat(runPage("README.md"))
+    String searchScript =
+        """
+        bin/peerquery query --url http://127.0.0.1:17402 --token "$(cat archive/state/query.token)" \\
+          "SELECT title FROM unit WHERE SEARCH(title, 'gauss')"
+        """;
+    assertThat(runScript(installation, replacePorts(readScript("README.md") + searchScript)))
         .contains(
             "1811  On music for Egmont      Vienna Music Autographs         vienna",
             "status: complete, version: 1, rows: 8, peers covered: 8, unreached: 0",
             "On an ode",
-            "stopped 8 peers");
-  }
-
-  @Test
-  void queryingPageRuns() throws Exception {
-    assertThat(runPage("docs/querying.md"))
-        .contains(
-            "\"rows\":[[\"On music for Egmont\"]]", "['On student life', 1766] from ['leipzig']");
-  }
-
-  @Test
-  void accessPageRuns() throws Exception {
-    assertThat(runPage("docs/access.md"))
-        .contains("reader@example.org is revoked", "[1811,\"On music for Egmont\"");
-  }
-
-  @Test
-  void postgresPageRuns() throws Exception {
-    assertThat(runPage("docs/postgres.md"))
-        .containsPattern("institution +\\| text")
-        .contains("On music for Egmont,1811", "\"status\":\"complete\"");
-  }
-
-  @Test
-  void answersPageRuns() throws Exception {
-    assertThat(runPage("docs/answers.md"))
-        .contains("path: weimar_to_bonn < jena_to_weimar", "rewritings made: ");
-  }
-
-  @Test
-  void operationsPageRuns() throws Exception {
-    assertThat(runPage("docs/operations.md"))
-        .contains("peerquery_ready 1", "vienna at http://127.0.0.1:");
-  }
-
-  @Test
-  void joiningPageRuns() throws Exception {
-    assertThat(runPage("docs/joining.md"))
-        .containsPattern("On the observatory +1801 +gotha")
+            "stopped 8 peers")
         .containsPattern("Gauss → Wilhelm Olbers +edition");
   }
 
+  /** The pages share one demo, so those that change its network run last. */
   @Test
-  void mappingsPageRuns() throws Exception {
-    assertThat(runPage("docs/mappings.md"))
+  void pagesRunOnTheDemo() throws Exception {
+    runScript(installation, C1_ONLY_EXPORT + "bin/peerquery demo");
+    assertThat(runDemoPage("docs/querying.md"))
+        .contains(
+            "\"rows\":[[\"On music for Egmont\"]]",
+            "['On student life', 1766] from ['leipzig']",
+            "path: weimar_to_bonn < jena_to_weimar",
+            "rewritings made: ");
+    assertThat(runDemoPage("docs/console.md")).contains("[1811,\"On music for Egmont\"");
+    assertThat(runDemoPage("docs/postgres.md"))
+        .containsPattern("institution +\\| text")
+        .contains("On music for Egmont,1811", "\"status\":\"complete\"");
+    assertThat(runDemoPage("docs/mappings.md"))
         .contains("nothing was saved", "mappings: 8, warnings: 0")
         .doesNotContain("the literal 'Weimar Court Papers'");
+    assertThat(runDemoPage("docs/operations.md"))
+        .contains("peerquery_ready 1", "vienna at http://127.0.0.1:");
+    assertThat(runDemoPage("docs/security.md")).contains("reader@example.org is revoked");
+    assertThat(runDemoPage("docs/joining.md")).containsPattern("On the observatory +1801 +gotha");
   }
 
   @ParameterizedTest
@@ -206,25 +189,29 @@ class DocumentationTest {
     command.getSubcommands().values().forEach(DocumentationTest::assertHelp);
   }
 
-  private static String runPage(String page) throws Exception {
-    // The fixed ports of a page may be in use on the test machine.
-    int port = TestPorts.allocatePorts(6);
-    String text =
-        Pattern.compile("1740([0-5])")
-            .matcher(Files.readString(Path.of(page)))
-            .replaceAll(match -> String.valueOf(port + Integer.parseInt(match.group(1))));
+  private static String runDemoPage(String page) throws Exception {
     return runScript(
-        installation,
-        (page.equals("README.md") ? "" : C1_ONLY_EXPORT)
-            + CODE_BLOCK
-                .matcher(text)
-                .results()
-                .map(
-                    block ->
-                        block.group(1).equals("sh")
-                            ? block.group(2)
-                            : "python3 - <<'PYTHON'\n" + block.group(2) + "PYTHON\n")
-                .collect(Collectors.joining()));
+        installation, C1_ONLY_EXPORT + "source .demo/env\n" + replacePorts(readScript(page)));
+  }
+
+  private static String readScript(String page) throws IOException {
+    return CODE_BLOCK
+        .matcher(Files.readString(Path.of(page)))
+        .results()
+        .map(
+            block ->
+                block.group(1).equals("sh")
+                    ? block.group(2)
+                    : "python3 - <<'PYTHON'\n" + block.group(2) + "PYTHON\n")
+        .collect(Collectors.joining());
+  }
+
+  /** The fixed ports of a page may be in use on the test machine. */
+  private static String replacePorts(String script) {
+    int firstPort = TestPorts.allocatePorts(6);
+    return Pattern.compile("1740([0-5])")
+        .matcher(script)
+        .replaceAll(match -> String.valueOf(firstPort + Integer.parseInt(match.group(1))));
   }
 
   private static String runScript(Path workingDirectory, String script) throws Exception {

@@ -36,7 +36,7 @@ public record DatePeriod(LocalDate first, LocalDate last) {
     return first.isAfter(last) || period.equals(UNBOUNDED) ? null : period;
   }
 
-  /** Returns null unless {@code text} has a spelling that docs/periods.md lists. */
+  /** Returns null unless {@code text} has a spelling that docs/search.md lists. */
   public static @Nullable DatePeriod parsePeriod(String text) {
     return PeriodParser.parsePeriod(text);
   }

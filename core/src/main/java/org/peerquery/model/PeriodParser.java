@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the spellings of a {@link DatePeriod} that docs/periods.md lists. An uncertain or
+ * Parses the spellings of a {@link DatePeriod} that docs/search.md lists. An uncertain or
  * approximate date means the days that it states, without a margin.
  */
 final class PeriodParser {

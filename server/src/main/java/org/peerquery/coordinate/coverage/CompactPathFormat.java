@@ -2,7 +2,7 @@ package org.peerquery.coordinate.coverage;
 
 import static org.peerquery.coordinate.coverage.CoverageWriter.encodeText;
 
-/** Writes a path as its number in the field {@code path_tree}, which docs/answers.md defines. */
+/** Writes a path as its number in the field {@code path_tree}, which docs/querying.md defines. */
 final class CompactPathFormat implements CoverageWriter.PathFormat {
   private static final byte[] NAMES = encodeText(",\"path_tree\":{\"names\":[");
   private static final byte[] PARENTS = encodeText("],\"parents\":[");

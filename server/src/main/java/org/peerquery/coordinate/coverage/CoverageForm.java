@@ -3,7 +3,7 @@ package org.peerquery.coordinate.coverage;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
-/** The values of a request's field {@code coverage}, which docs/answers.md defines. */
+/** The values of a request's field {@code coverage}, which docs/querying.md defines. */
 public enum CoverageForm {
   FULL,
   COMPACT,
