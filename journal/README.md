@@ -159,3 +159,4 @@ Each file records one design decision: the problem, the options that were tried 
 - [The caveats of the manual of 0.2.0](caveats.md)
 - [Leads that nobody has followed up](untried-leads.md)
 - [The time of the full check](ci-time.md)
+- [A shorter manual](manual.md)

@@ -60,6 +60,14 @@ class MembershipCommandTest {
   }
 
   @Test
+  void createNamesTheConfigFileBesideTheStateDirectory() throws Exception {
+    assertThat(createState("create", "bonn", "bonn").out()).contains("--config peer.yaml'");
+    Path configFile = Files.createFile(directory.resolve("peer.yaml"));
+    assertThat(createState("create", "jena", "jena").out())
+        .contains("--config " + configFile + "'");
+  }
+
+  @Test
   void invitesJoinsReplacesExpelsAndRecovers() throws Exception {
     NetworkDirectory demo = DemoNetwork.createNetwork(directory.resolve("demo"));
     Path configFile = demo.getPeerConfigFile(DemoNetwork.ASKING_PEER);

@@ -1,6 +1,7 @@
 package org.peerquery.cli.peer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.HttpProxy;
 import picocli.CommandLine.Option;
@@ -70,6 +72,15 @@ final class PeerAddressOptions {
 
   StateDirectory getState() {
     return new StateDirectory(stateDirectory);
+  }
+
+  /** Names the peer.yaml beside the state directory if it exists, as after {@code peer import}. */
+  String formatRunCommand() {
+    Path siblingFile = stateDirectory.resolveSibling(PeerConfig.FILE_NAME);
+    return "peerquery peer run --state "
+        + stateDirectory
+        + " --config "
+        + (Files.exists(siblingFile) ? siblingFile : PeerConfig.FILE_NAME);
   }
 
   /** An option that is absent keeps the value that the state directory has. */

@@ -55,9 +55,9 @@ final class PeerCreateCommand extends ReportingCommand {
         .println(
             "created a network with the member "
                 + name
-                + "; start it with 'peerquery peer run --state "
-                + address.stateDirectory
-                + " --config peer.yaml'");
+                + "; start it with '"
+                + address.formatRunCommand()
+                + "'");
     return Main.EXIT_SUCCESS;
   }
 }

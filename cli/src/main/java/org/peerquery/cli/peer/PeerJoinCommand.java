@@ -72,9 +72,9 @@ final class PeerJoinCommand extends ReportingCommand {
                 + name
                 + " in version "
                 + version
-                + "; start the peer with 'peerquery peer run --state "
-                + address.stateDirectory
-                + " --config peer.yaml'");
+                + "; start the peer with '"
+                + address.formatRunCommand()
+                + "'");
     if (!settings.address().usesGateways()) {
       testInboundPort(state, settings);
     }
