@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
@@ -60,17 +63,23 @@ final class ColumnMeanings {
   record Guess(Set<Meaning> meanings, int extraWordCount) {}
 
   private final Map<String, List<Row>> samples;
+  private final Map<List<String>, List<Row>> codesByColumn;
   private final IdentityHashMap<Table, List<Guess>> guessesByTable = new IdentityHashMap<>();
 
-  private ColumnMeanings(Map<String, List<Row>> samples) {
+  private ColumnMeanings(
+      Map<String, List<Row>> samples, Map<List<String>, List<Row>> codesByColumn) {
     this.samples = samples;
+    this.codesByColumn = codesByColumn;
   }
 
   static ColumnMeanings createWithoutSamples() {
-    return new ColumnMeanings(Map.of());
+    return new ColumnMeanings(Map.of(), Map.of());
   }
 
-  /** Reads the first rows of the widest tables. A table whose rows do not arrive has no sample. */
+  /**
+   * Reads the first rows of the widest tables, and the distinct roles and attributes of the tables
+   * with a foreign key. A table whose rows do not arrive has no sample.
+   */
   static ColumnMeanings readSamples(RowSource rows, String peer, Layout layout) {
     RowSource.Reader reader =
         rows.openReader(peer, layout, Deadline.afterMillis(SAMPLE_TIMEOUT_MILLIS));
@@ -86,9 +95,76 @@ final class ColumnMeanings {
                       layout.tables().indexOf(table), columns, null, SAMPLE_ROW_COUNT);
               replies.put(table.name(), reader.readRows(request).exceptionally(_ -> List.of()));
             });
-    Map<String, List<Row>> samples = new HashMap<>();
-    replies.forEach((table, reply) -> samples.put(table, reply.join()));
-    return new ColumnMeanings(samples);
+    Map<List<String>, CompletableFuture<List<Row>>> codeReplies = new HashMap<>();
+    Set<String> codeTableNames =
+        layout.tables().stream()
+            .filter(Table::isCodeTable)
+            .map(Table::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    for (Table table : layout.tables()) {
+      boolean hasReference =
+          table.columns().stream().anyMatch(column -> column.referencedTable() != null);
+      for (Column column : table.columns()) {
+        if (hasReference
+            && (mayHoldCodes(column) || codeTableNames.contains(column.referencedTable()))
+            && codeReplies.size() < MAX_SAMPLED_TABLES) {
+          RowSource.Request request =
+              new RowSource.Request(
+                  layout.tables().indexOf(table),
+                  List.of(table.columns().indexOf(column)),
+                  null,
+                  SAMPLE_ROW_COUNT);
+          codeReplies.put(
+              List.of(table.name(), column.name()),
+              reader.readRows(request).exceptionally(_ -> List.of()));
+        }
+      }
+    }
+    return new ColumnMeanings(joinReplies(replies), joinReplies(codeReplies));
+  }
+
+  private static <K> Map<K, List<Row>> joinReplies(Map<K, CompletableFuture<List<Row>>> replies) {
+    Map<K, List<Row>> rows = new HashMap<>();
+    replies.forEach((key, reply) -> rows.put(key, reply.join()));
+    return rows;
+  }
+
+  /** Returns whether {@code column} may name the role or the attribute of its row in text. */
+  static boolean mayHoldCodes(Column column) {
+    return !column.local() && column.type() == ValueType.TEXT && isCodeName(column.name());
+  }
+
+  static boolean isCodeName(String name) {
+    return isAttributeName(name)
+        || Meaning.matchesName(name, Set.of(Meaning.ROLE), "relation function funktion fonction");
+  }
+
+  static boolean isAttributeName(String name) {
+    return Meaning.matchesName(
+        name,
+        Set.of(),
+        "attribute attr property prop field key predicate element attribut eigenschaft feld merkmal propriete champ campo veld");
+  }
+
+  /** Lists the distinct sampled values of {@code column} as sorted text. */
+  List<String> listCodes(Table table, Column column) {
+    int index = table.columns().indexOf(column);
+    // The scan for distinct values can time out in a large table.
+    return Stream.concat(
+            codesByColumn.getOrDefault(List.of(table.name(), column.name()), List.of()).stream(),
+            samples.getOrDefault(table.name(), List.of()).stream())
+        .map(row -> row.get(index))
+        .filter(Objects::nonNull)
+        .map(Object::toString)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the meanings that a text column with the name {@code label} would have. */
+  static Set<Meaning> guessLabel(String label) {
+    Column column = new Column(label, ValueType.TEXT, false, false, false, null);
+    return createWithoutSamples().guessColumn(new Table("", List.of(column)), column).meanings();
   }
 
   /** Returns a guess for each column. One without meanings matches nothing. */

@@ -1,6 +1,10 @@
 package org.peerquery.lint;
 
+import static org.peerquery.lint.RuleDraft.findIdentity;
 import static org.peerquery.lint.RuleDraft.formatComment;
+import static org.peerquery.lint.RuleDraft.formatConversion;
+import static org.peerquery.lint.RuleDraft.formatIdentity;
+import static org.peerquery.lint.RuleDraft.formatKey;
 import static org.peerquery.lint.RuleDraft.quoteName;
 
 import java.util.ArrayList;
@@ -8,7 +12,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -19,7 +22,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.NameMatcher.Reference;
 import org.peerquery.lint.sample.RowSource;
-import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;
@@ -43,6 +45,8 @@ public final class MappingDrafter {
   private final String targetPeer;
   private final Layout target;
   private final MeaningMatcher meanings;
+  private final ValueGroups sourceGroups;
+  private final ValueGroups targetGroups;
   private final TablePairing pairing;
   private final List<RuleDraft> rules = new ArrayList<>();
   private final Set<Reference> referencedTargetColumns;
@@ -55,7 +59,9 @@ public final class MappingDrafter {
     this.targetPeer = targetPeer;
     this.target = target;
     this.meanings = meanings;
-    pairing = new TablePairing(source, target, meanings);
+    sourceGroups = new ValueGroups(source, meanings.source(), true);
+    targetGroups = new ValueGroups(target, meanings.target(), false);
+    pairing = new TablePairing(source, target, meanings, sourceGroups, targetGroups);
     referencedTargetColumns =
         target.tables().stream()
             .flatMap(table -> table.columns().stream())
@@ -90,22 +96,27 @@ public final class MappingDrafter {
   }
 
   private String formatDraft() {
+    Set<Table> pairedTables =
+        pairing.listPairs().stream().map(TablePairing.Pair::target).collect(Collectors.toSet());
     for (TablePairing.Pair pair : pairing.listPairs()) {
       if (!isClosure(source, pair.source()) && !isClosure(target, pair.target())) {
-        draftRule(pair.source(), pair.target(), pair.isGuess());
+        draftRules(pair, pairedTables);
         draftHierarchy(pair.source(), pair.target());
       }
     }
-    target.tables().stream()
-        .filter(table -> !filledTables.contains(table))
-        .toList()
-        .forEach(this::draftEntityRules);
+    for (TablePairing.Pair pair : pairing.listFallbackPairs()) {
+      if (!filledTables.contains(pair.target())) {
+        draftRules(pair, pairedTables);
+      }
+    }
     if (rules.isEmpty()) {
       Comparator<Table> byWidth = Comparator.comparingInt(table -> table.columns().size());
-      draftRule(
-          Collections.max(source.tables(), byWidth),
-          Collections.max(target.tables(), byWidth),
-          true);
+      draftRules(
+          new TablePairing.Pair(
+              Collections.max(source.tables(), byWidth),
+              Collections.max(target.tables(), byWidth),
+              true),
+          pairedTables);
     }
     StringBuilder text =
         new StringBuilder(
@@ -145,8 +156,12 @@ public final class MappingDrafter {
     return rule;
   }
 
-  /** {@code isGuess} says that no name shows that the tables correspond. */
-  private void draftRule(Table from, Table table, boolean isGuess) {
+  /** Fills the target of {@code pair}, and its detail tables other than {@code pairedTables}. */
+  private void draftRules(TablePairing.Pair pair, Set<Table> pairedTables) {
+    Table from = pair.source();
+    Table table = pair.target();
+    GroupDrafter groups =
+        new GroupDrafter(pair, sourceGroups, targetGroups, pairing, this::addRule);
     RuleDraft rule = addRule(from, table);
     Map<Column, Column> guesses = meanings.matchColumns(from, table);
     // The rows of a code table are the target's own.
@@ -159,7 +174,7 @@ public final class MappingDrafter {
       } else if (guesses.containsKey(column)) {
         match = guesses.get(column);
       }
-      if (isGuess || guesses.containsKey(column)) {
+      if (pair.isGuess() || guesses.containsKey(column)) {
         rule.markGuess(column);
       }
       if (column.equals(NameMatcher.findPrimaryKey(table))
@@ -173,23 +188,29 @@ public final class MappingDrafter {
           && linksUnrelatedRows(from, match, table, column)) {
         rule.assignColumn(column, null, false);
       } else if (match != null) {
-        rule.assignColumn(
-            column,
-            column.local()
-                ? draftReference(rule, from, match, column)
-                : draftValue(rule, match, column),
-            false);
+        String value = groups.draftLookup(rule, match, column);
+        if (value == null) {
+          value =
+              column.local()
+                  ? draftReference(rule, from, match, column)
+                  : draftValue(rule, match, column);
+        }
+        rule.assignColumn(column, value, false);
       } else {
+        String value = groups.draftColumn(rule, column);
         String holder =
-            NameMatcher.isHolderName(column.name()) && !NameMatcher.isHolderName(table.name())
+            value == null
+                    && NameMatcher.isHolderName(column.name())
+                    && !NameMatcher.isHolderName(table.name())
                 ? draftHolder(from, column)
                 : null;
-        rule.assignColumn(
-            column,
-            holder != null ? holder : draftDetailValue(rule, from, table, column),
-            holder != null);
+        if (value == null) {
+          value = holder != null ? holder : draftDetailValue(rule, from, table, column);
+        }
+        rule.assignColumn(column, value, holder != null);
       }
     }
+    groups.draftDetails(rule, pairedTables);
   }
 
   private static boolean isClosure(Layout layout, Table table) {
@@ -234,7 +255,9 @@ public final class MappingDrafter {
     }
     for (Table detail : source.tables()) {
       Column reference = TablePairing.findOwnerReference(detail);
-      if (reference == null || !from.name().equals(reference.referencedTable())) {
+      if (reference == null
+          || !from.name().equals(reference.referencedTable())
+          || sourceGroups.isDetail(detail)) {
         continue;
       }
       Column match = NameMatcher.findColumn(detail, column.name());
@@ -243,58 +266,10 @@ public final class MappingDrafter {
       }
       if (match != null && !match.local() && formatConversion("s", match, column) != null) {
         rule.markGuess(column);
-        return formatConversion(rule.joinDetail(sourcePeer, detail, reference, key), match, column);
+        return formatConversion(rule.addLeftJoin(detail, reference, key), match, column);
       }
     }
     return null;
-  }
-
-  /**
-   * Fills a detail table of persons, places or subjects from columns of its owner's source, with a
-   * rule for each role.
-   */
-  private void draftEntityRules(Table table) {
-    Column reference = TablePairing.findOwnerReference(table);
-    Set<Meaning> entities = ColumnMeanings.guessTable(table);
-    if (reference == null
-        || entities.size() != 1
-        || !ColumnMeanings.ENTITIES.containsAll(entities)) {
-      return;
-    }
-    Meaning entity = entities.iterator().next();
-    List<Meaning> owners =
-        entity == Meaning.PERSON
-            ? List.of(Meaning.CREATOR, Meaning.ADDRESSEE, entity)
-            : List.of(entity);
-    for (Table from : source.tables()) {
-      if (pairing.isPaired(from, reference.referencedTable())) {
-        owners.forEach(owner -> draftEntityRule(from, table, reference, entity, owner));
-      }
-    }
-  }
-
-  private void draftEntityRule(
-      Table from, Table table, Column reference, Meaning entity, Meaning owner) {
-    Map<Column, Column> matches = meanings.matchEntity(from, table, entity, owner);
-    if (matches.isEmpty()) {
-      return;
-    }
-    RuleDraft rule = addRule(from, table);
-    rule.assignColumn(reference, formatKey(from.name(), formatIdentity("s", from)), false);
-    for (Column column : table.columns()) {
-      Column match = matches.get(column);
-      if (match != null) {
-        rule.assignColumn(column, draftValue(rule, match, column), false);
-        rule.markGuess(column);
-      } else if (owner != entity && column.equals(meanings.findRoleColumn(table))) {
-        rule.assignColumn(
-            column, Values.formatLiteral(owner.name().toLowerCase(Locale.ROOT)), false);
-        rule.markGuess(column);
-      } else if (!column.equals(reference)) {
-        rule.assignColumn(column, null, false);
-      }
-    }
-    rule.requireValue(matches.values().iterator().next());
   }
 
   /**
@@ -379,8 +354,7 @@ public final class MappingDrafter {
     Column label = lookup == null ? null : NameMatcher.findLabel(lookup.table());
     return lookup == null || label == null
         ? null
-        : formatConversion(
-            rule.addLeftJoin(sourcePeer, lookup.table(), lookup.column(), match), label, column);
+        : formatConversion(rule.addLeftJoin(lookup.table(), lookup.column(), match), label, column);
   }
 
   /**
@@ -400,7 +374,7 @@ public final class MappingDrafter {
           referenced.column().equals(findIdentity(table))
               ? "s." + quoteName(match.name())
               : formatIdentity(
-                  referringRule.addLeftJoin(sourcePeer, table, referenced.column(), match), table));
+                  referringRule.addLeftJoin(table, referenced.column(), match), table));
     }
     // A key made from the name would be a second identifier of the referenced entity.
     String key = formatKey(from.name() + "." + match.name(), formatIdentity("s", from));
@@ -437,42 +411,5 @@ public final class MappingDrafter {
     rule.assignColumn(referenced.column(), key, storedOnly);
     rule.assignColumn(label, formatLabel.apply(label), storedOnly);
     return rule;
-  }
-
-  /**
-   * Returns the surrogate key of {@code table} if it is declared unique. A view can repeat its id.
-   */
-  private static @Nullable Column findIdentity(Table table) {
-    Column key = NameMatcher.findPrimaryKey(table);
-    return key != null && (key.unique() || !table.primaryKey().isEmpty()) ? key : null;
-  }
-
-  private static String formatIdentity(String alias, Table table) {
-    Column key = findIdentity(table);
-    return alias + "." + (key == null ? "*" : quoteName(key.name()));
-  }
-
-  private static String formatKey(String label, String argument) {
-    return "MAKE_KEY(" + Values.formatLiteral(label) + ", " + argument + ")";
-  }
-
-  /**
-   * Returns the SQL that converts {@code match} to the type of {@code column}, or null if no cast
-   * does.
-   */
-  private static @Nullable String formatConversion(String alias, Column match, Column column) {
-    String value = alias + "." + quoteName(match.name());
-    Set<ValueType> numbers = Set.of(ValueType.INTEGER, ValueType.DECIMAL);
-    if (match.type() == column.type()
-        || (numbers.contains(match.type()) && numbers.contains(column.type()))) {
-      return value;
-    }
-
-    Set<ValueType> types = Set.of(match.type(), column.type());
-    return types.contains(ValueType.TEXT)
-            || (types.contains(ValueType.PERIOD)
-                && (types.contains(ValueType.DATE) || types.contains(ValueType.INTEGER)))
-        ? "CAST(" + value + " AS " + column.type() + ")"
-        : null;
   }
 }

@@ -1,7 +1,6 @@
 package org.peerquery.lint;
 
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.peerquery.lint.ColumnMeanings.Guess;
 import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
 import org.peerquery.model.EvaluationMeter;
-import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 
@@ -51,43 +49,9 @@ record MeaningMatcher(ColumnMeanings source, ColumnMeanings target) {
     return matches;
   }
 
-  /**
-   * Returns the columns with which {@code from} describes one entity of the detail table {@code
-   * table} in the role {@code owner}, as {@code sender} and {@code sender_gnd} do for a person.
-   */
-  Map<Column, Column> matchEntity(Table from, Table table, Meaning entity, Meaning owner) {
-    List<Guess> guesses = target.listGuesses(table);
-    Set<Column> usedColumns = new HashSet<>();
-    Map<Column, Column> matches = new LinkedHashMap<>();
-    for (int index : sortByExtraWords(guesses)) {
-      Column column = table.columns().get(index);
-      Set<Meaning> meanings = EnumSet.noneOf(Meaning.class);
-      meanings.addAll(guesses.get(index).meanings());
-      if (!column.local() && meanings.remove(entity)) {
-        meanings.add(owner);
-        Column match = findColumn(from, meanings, column.type(), usedColumns);
-        if (match != null) {
-          matches.put(column, match);
-          usedColumns.add(match);
-        }
-      }
-    }
-    return matches;
-  }
-
-  @Nullable Column findRoleColumn(Table table) {
-    List<Guess> guesses = target.listGuesses(table);
-    return IntStream.range(0, guesses.size())
-        .filter(index -> guesses.get(index).meanings().equals(Set.of(Meaning.ROLE)))
-        .mapToObj(table.columns()::get)
-        .filter(column -> !column.local() && column.type() == ValueType.TEXT)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns the table of {@code layout} that is most like {@code table}, or null if none is. */
-  @Nullable Table findTable(Layout layout, Table table) {
-    return layout.tables().stream()
+  /** Returns the one of {@code tables} that is most like {@code table}, or null if none is. */
+  @Nullable Table findTable(List<Table> tables, Table table) {
+    return tables.stream()
         .filter(from -> !from.isCodeTable() && !table.isCodeTable())
         .map(from -> Map.entry(from, scoreTable(from, table)))
         .filter(entry -> entry.getValue() >= MIN_TABLE_SCORE)
@@ -137,7 +101,7 @@ record MeaningMatcher(ColumnMeanings source, ColumnMeanings target) {
         || (column.referencedTable() != null && !column.referencedTable().equals(table.name()));
   }
 
-  private static List<Integer> sortByExtraWords(List<Guess> guesses) {
+  static List<Integer> sortByExtraWords(List<Guess> guesses) {
     return IntStream.range(0, guesses.size())
         .boxed()
         .sorted(Comparator.comparingInt(index -> guesses.get(index).extraWordCount()))

@@ -82,7 +82,11 @@ final class NameMatcher {
 
   /** Returns the table of {@code source} that is most like {@code target}, or null if none is. */
   static @Nullable Table findTable(Layout source, Table target) {
-    return source.tables().stream()
+    return findTable(source.tables(), target);
+  }
+
+  static @Nullable Table findTable(List<Table> tables, Table target) {
+    return tables.stream()
         .map(table -> Map.entry(table, scoreTable(table, target)))
         .filter(entry -> entry.getValue() >= 2)
         .max(Map.Entry.comparingByValue())

@@ -1,10 +1,8 @@
 package org.peerquery.lint;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -12,6 +10,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
 
 /** The SQL text of one drafted rule, whose first source table has the alias {@code s}. */
 final class RuleDraft {
@@ -23,17 +23,21 @@ final class RuleDraft {
    */
   private record Assignment(Column column, @Nullable String value, boolean storedOnly) {}
 
+  /** Each of {@code conditions} starts with a column of {@code table}. */
+  private record Join(Table table, List<String> conditions, boolean isOptional) {}
+
   private final String target;
+  private final String sourcePeer;
   private final String source;
   private final List<Assignment> assignments = new ArrayList<>();
   private final List<String> defaultedNames = new ArrayList<>();
-  private final List<String> joins = new ArrayList<>();
-  private final Map<Table, String> detailAliases = new HashMap<>();
+  private final List<Join> joins = new ArrayList<>();
   private final Set<Column> guessedColumns = new HashSet<>();
   private @Nullable String filter;
 
   RuleDraft(String targetPeer, Table targetTable, String sourcePeer, Table sourceTable) {
     target = targetPeer + "." + quoteName(targetTable.name());
+    this.sourcePeer = sourcePeer;
     source = sourcePeer + "." + quoteName(sourceTable.name());
   }
 
@@ -64,27 +68,47 @@ final class RuleDraft {
    * Joins the row of {@code table} whose {@code key} is in the source's {@code reference}, and
    * returns its alias.
    */
-  String addLeftJoin(String peer, Table table, Column key, Column reference) {
-    String alias = "j" + (joins.size() + 1);
-    joins.add(
-        "\nLEFT JOIN "
-            + peer
-            + "."
-            + quoteName(table.name())
-            + " "
-            + alias
-            + " ON "
-            + alias
-            + "."
-            + quoteName(key.name())
-            + " = s."
-            + quoteName(reference.name()));
-    return alias;
+  String addLeftJoin(Table table, Column key, Column reference) {
+    return addJoin(
+        table, List.of(quoteName(key.name()) + " = s." + quoteName(reference.name())), true);
   }
 
-  /** Like {@link #addLeftJoin}, but joins the detail table {@code table} only once. */
-  String joinDetail(String peer, Table table, Column reference, Column key) {
-    return detailAliases.computeIfAbsent(table, _ -> addLeftJoin(peer, table, reference, key));
+  /** Returns the alias of {@code table}, which is joined once for equal {@code conditions}. */
+  String addJoin(Table table, List<String> conditions, boolean isOptional) {
+    Join join = new Join(table, conditions, isOptional);
+    if (!joins.contains(join)) {
+      joins.add(join);
+    }
+    return formatAlias(join);
+  }
+
+  private String formatAlias(Join join) {
+    return "j" + (joins.indexOf(join) + 1);
+  }
+
+  private String formatJoin(Join join) {
+    String alias = formatAlias(join);
+    return "\n%sJOIN %s.%s %s ON %s.%s"
+        .formatted(
+            join.isOptional() ? "LEFT " : "",
+            sourcePeer,
+            quoteName(join.table().name()),
+            alias,
+            alias,
+            String.join(" AND " + alias + ".", join.conditions()));
+  }
+
+  void assignGuess(Column column, @Nullable String value) {
+    assignColumn(column, value, false);
+    markGuess(column);
+  }
+
+  /** Lists the columns that have a value in all rows, not only in the stored ones. */
+  List<Column> listFilledColumns() {
+    return assignments.stream()
+        .filter(assignment -> assignment.value() != null && !assignment.storedOnly())
+        .map(Assignment::column)
+        .toList();
   }
 
   /** Marks the value of {@code column} as one that the names do not show. */
@@ -153,8 +177,45 @@ final class RuleDraft {
         + only
         + source
         + " s"
-        + String.join("", joins)
+        + joins.stream().map(this::formatJoin).collect(Collectors.joining())
         + (filter == null ? "" : "\nWHERE " + filter)
         + ";\n";
+  }
+
+  /**
+   * Returns the surrogate key of {@code table} if it is declared unique. A view can repeat its id.
+   */
+  static @Nullable Column findIdentity(Table table) {
+    Column key = NameMatcher.findPrimaryKey(table);
+    return key != null && (key.unique() || !table.primaryKey().isEmpty()) ? key : null;
+  }
+
+  static String formatIdentity(String alias, Table table) {
+    Column key = findIdentity(table);
+    return alias + "." + (key == null ? "*" : quoteName(key.name()));
+  }
+
+  static String formatKey(String label, String argument) {
+    return "MAKE_KEY(" + Values.formatLiteral(label) + ", " + argument + ")";
+  }
+
+  /**
+   * Returns the SQL that converts {@code match} to the type of {@code column}, or null if no cast
+   * does.
+   */
+  static @Nullable String formatConversion(String alias, Column match, Column column) {
+    String value = alias + "." + quoteName(match.name());
+    Set<ValueType> numbers = Set.of(ValueType.INTEGER, ValueType.DECIMAL);
+    if (match.type() == column.type()
+        || (numbers.contains(match.type()) && numbers.contains(column.type()))) {
+      return value;
+    }
+
+    Set<ValueType> types = Set.of(match.type(), column.type());
+    return types.contains(ValueType.TEXT)
+            || (types.contains(ValueType.PERIOD)
+                && (types.contains(ValueType.DATE) || types.contains(ValueType.INTEGER)))
+        ? "CAST(" + value + " AS " + column.type() + ")"
+        : null;
   }
 }

@@ -3,9 +3,11 @@ package org.peerquery.lint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Meaning;
 import org.peerquery.model.Column;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
@@ -20,21 +22,43 @@ final class TablePairing {
   /** Fewer equal columns, as in two lookup tables, can be a coincidence. */
   private static final int MIN_SHAPE_COLUMNS = 5;
 
+  /** One topic, such as the date, is common to unrelated tables. */
+  private static final int MIN_COMMON_TOPICS = 2;
+
+  /**
+   * @param isGuess whether no name shows that the tables correspond
+   */
   record Pair(Table source, Table target, boolean isGuess) {}
 
   private final Layout source;
   private final Layout target;
   private final List<Pair> pairs = new ArrayList<>();
+  private final List<Pair> fallbackPairs = new ArrayList<>();
 
-  TablePairing(Layout source, Layout target, MeaningMatcher meanings) {
+  TablePairing(
+      Layout source,
+      Layout target,
+      MeaningMatcher meanings,
+      ValueGroups sourceGroups,
+      ValueGroups targetGroups) {
     this.source = source;
     this.target = target;
     source.tables().forEach(this::pairByShape);
     List<Pair> shapePairs = List.copyOf(pairs);
     for (Table table : target.tables()) {
-      Table match = NameMatcher.findTable(source, table);
+      boolean isDetail = targetGroups.isDetail(table);
+      List<Table> candidates =
+          source.tables().stream()
+              .filter(
+                  from ->
+                      !sourceGroups.isDetail(from)
+                          || isDetail
+                          || NameMatcher.matchesName(from.name(), table.name()))
+              .toList();
+      Table match = NameMatcher.findTable(candidates, table);
       boolean isGuess = match == null;
-      Table from = isGuess ? meanings.findTable(source, table) : match;
+      Table from =
+          isGuess ? guessTable(candidates, table, meanings, sourceGroups, targetGroups) : match;
       // Two target tables of one shape would get the same rows.
       if (from != null
           && shapePairs.stream()
@@ -43,10 +67,40 @@ final class TablePairing {
                       pair.target().equals(table)
                           || (hasSameShape(pair.target(), table)
                               && !NameMatcher.matchesName(from.name(), table.name())))) {
-        pairs.add(new Pair(from, table, isGuess));
+        (isDetail ? fallbackPairs : pairs).add(new Pair(from, table, isGuess));
       }
     }
     pairs.sort(Comparator.comparingInt(pair -> target.tables().indexOf(pair.target())));
+  }
+
+  /**
+   * Prefers the table with the most topics in common, since its columns can be in detail tables.
+   */
+  private static @Nullable Table guessTable(
+      List<Table> candidates,
+      Table table,
+      MeaningMatcher meanings,
+      ValueGroups sourceGroups,
+      ValueGroups targetGroups) {
+    Set<Set<Meaning>> topics = targetGroups.listRecordTopics(table);
+    return candidates.stream()
+        .map(
+            from ->
+                Map.entry(
+                    from,
+                    sourceGroups.listRecordTopics(from).stream().filter(topics::contains).count()))
+        .filter(entry -> entry.getValue() >= MIN_COMMON_TOPICS)
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElseGet(() -> meanings.findTable(candidates, table));
+  }
+
+  /**
+   * Lists the pairs for the target's detail tables, which apply if no {@link ValueGroup} fills
+   * them.
+   */
+  List<Pair> listFallbackPairs() {
+    return fallbackPairs;
   }
 
   /** Lists the pairs in the order of the target's tables. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.lint.LossRanker.MappingLoss;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Deadline;
@@ -77,6 +78,21 @@ class ColumnLossTest {
     graph.loadMapping(
         "INSERT INTO b.field (attribute, content) SELECT CASE kind WHEN 'x' THEN 'sender' END, sender FROM d.letter");
     assertThat(followColumn("d", "sender").reached()).containsOnlyKeys("b");
+  }
+
+  @Test
+  @ExpectedToFail("the model compares no keys, so all rows of b.person count as senders")
+  void addresseeDoesNotArriveWithTheSendersOfItsTable() {
+    graph.addPeers("a", "letter: id, sender, addressee");
+    graph.addPeers("b", "letter: id, sender_id person, addressee_id person", "person: id, name");
+    graph.loadMapping(
+        """
+        INSERT INTO b.letter (sender_id, addressee_id) SELECT MAKE_KEY('s', id), MAKE_KEY('a', id) FROM a.letter;
+        INSERT INTO b.person (id, name) SELECT MAKE_KEY('s', id), sender FROM a.letter;
+        INSERT INTO b.person (id, name) SELECT MAKE_KEY('a', id), addressee FROM a.letter""");
+    graph.loadMapping(
+        "INSERT INTO c.letter (sender) SELECT p.name FROM b.letter l JOIN b.person p ON p.id = l.sender_id");
+    assertThat(followColumn("a", "addressee").reached()).containsOnlyKeys("b");
   }
 
   @Test
