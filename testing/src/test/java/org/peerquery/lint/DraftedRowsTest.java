@@ -25,7 +25,7 @@ import org.peerquery.reference.NetworkDirectory;
 /** Drafts a mapping between each two layouts of the same letters, and evaluates it unedited. */
 final class DraftedRowsTest {
   /** Each {@code querySql} selects the title, the sender and the addressee. */
-  private enum Catalog {
+  enum Catalog {
     FLAT(
         "",
         """
