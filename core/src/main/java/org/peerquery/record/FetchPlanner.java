@@ -82,8 +82,16 @@ final class FetchPlanner {
     screenings = new Screening[features.size()];
   }
 
-  /** Returns null if the filters do not narrow the anchor rows of a goal. */
+  /**
+   * Returns null if the filters do not narrow the anchor rows of a goal, or if a {@link
+   * JoinPrecondition} may hold.
+   */
   @Nullable List<RecordFetch> listFetches(List<int[]> goals) {
+    for (int index = 0; index < features.size(); index++) {
+      if (!features.get(index).factor().isExact(test)) {
+        return null;
+      }
+    }
     BitSet filteredFeatures = new BitSet(features.size());
     for (int goalIndex = 0; goalIndex < goals.size(); goalIndex++) {
       int[] goal = goals.get(goalIndex);
@@ -242,6 +250,9 @@ final class FetchPlanner {
   }
 
   private Screening screenFeature(int feature) {
+    if (features.get(feature).factor().isEmpty()) {
+      return new Screening(0, null, List.of(), List.of());
+    }
     boolean isFiltered = false;
     for (int index = 0; index < filters.size(); index++) {
       isFiltered |= features.get(feature).findCellIndex(filters.get(index).column()) >= 0;

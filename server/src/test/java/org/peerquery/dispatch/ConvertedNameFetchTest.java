@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
@@ -19,6 +21,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
+import org.peerquery.record.RecordPlan;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.sql.QueryParser;
@@ -80,6 +83,29 @@ class ConvertedNameFetchTest {
                 .listFetches(filters, STORED_NAME_TEST))
         .extracting(fetch -> fetch.createRequest().getFilters())
         .containsExactly(filters, filters);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JOIN, 0", "LEFT JOIN, 1"})
+  void joinThroughAPrefixRunsOnRecordsOnlyIfNoStoredValueHasThatPrefix(
+      String join, int expectedFetchCount, @TempDir Path directory) throws Exception {
+    PeerSubquery subquery =
+        planSubquery(
+            directory,
+            "INSERT INTO asker.person (name, forename) SELECT p.name, q.forename FROM holder.person p "
+                + join
+                + " holder.person q ON q.name = 'Dr. ' || p.name",
+            "SELECT name, forename FROM person WHERE name = 'x'");
+    RecordPlan plan = Objects.requireNonNull(RecordBody.findRecordPlan(subquery));
+    List<Selection.Filter> filters = List.of(createFilter(0, STORED_NAME));
+
+    assertThat(plan.listFetches(filters, STORED_NAME_TEST)).hasSize(expectedFetchCount);
+    assertThat(
+            plan.listFetches(
+                filters,
+                (_, _, domain) ->
+                    !domain.contains(STORED_NAME) && !domain.contains("Dr. " + STORED_NAME)))
+        .isNull();
   }
 
   private static void assertFetchOfStoredName(
