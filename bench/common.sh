@@ -16,9 +16,9 @@ start_cluster() {
   if [ "$profile" = irregular ]; then
     network_directory=$work_directory/network-v1-irregular-$peer_count-$seed-$record_count-$query_count
     generator=(python3 -B "$root/bench/irregular/generate.py" --records "$record_count" --queries "$query_count")
-  elif [ "$profile" = varied ]; then
-    network_directory=$work_directory/network-v1-varied-$peer_count-$seed-$query_count
-    generator=(python3 -B "$root/bench/varied/generate.py" --queries "$query_count")
+  elif [ "$profile" = varied ] || [ "$profile" = regional ]; then
+    network_directory=$work_directory/network-v1-$profile-$peer_count-$seed-$query_count
+    generator=(python3 -B "$root/bench/$profile/generate.py" --queries "$query_count")
   else
     network_directory=$work_directory/network-v4-$profile-$peer_count-$seed-$size-${function_share:-default}
     generator=("$peerquery" generate --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"})

@@ -160,3 +160,4 @@ Each file records one design decision: the problem, the options that were tried 
 - [Leads that nobody has followed up](untried-leads.md)
 - [The time of the full check](ci-time.md)
 - [A shorter manual](manual.md)
+- [A fifth network, written without sight of the engine](fifth-network.md)
