@@ -27,9 +27,6 @@ public final class QueryBudget {
   /** A shorter reserve would not suffice for another round. */
   private static final long MIN_ROUND_RESERVE_MILLIS = 100;
 
-  private static final long MIN_HEDGE_DELAY_MILLIS = 300;
-  private static final long MAX_HEDGE_DELAY_MILLIS = 1_000;
-
   /** A query with more time left waits for a member that is stalled or silent. */
   private static final long MAX_SHORT_TIMEOUT_MILLIS = 10_000;
 
@@ -128,14 +125,8 @@ public final class QueryBudget {
         Math.min(MAX_SHORT_TIMEOUT_MILLIS, round.getRemainingMillis() + FETCH_GRACE_MILLIS));
   }
 
-  /** Returns how long a relay may send nothing before its subqueries take a second route too. */
-  public static long computeHedgeDelayMillis(Deadline round) {
-    return Math.clamp(
-        round.getRemainingMillis() / 3, MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS);
-  }
-
-  /** Returns how long a replica has for a request for many rows before the next is asked too. */
-  public static long computeLargeHedgeDelayMillis(Deadline round) {
+  /** Returns how long a slow call can run before it must be hedged, to leave time for that. */
+  public static long computeFirstAttemptMillis(Deadline round) {
     return round.getRemainingMillis() / 3;
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.logic.SubqueryResult;
-import org.peerquery.model.QueryBudget;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 
 /** The calls and timers that are cancelled together. Confined to the event loop. */
@@ -47,7 +46,7 @@ final class CallScope {
       // A peer counts the requests of a shared snapshot, so they must not arrive twice.
       long hedgeDelayMillis =
           dispatch.selection().snapshot() == null
-              ? QueryBudget.computeHedgeDelayMillis(dispatch.header().deadline())
+              ? HedgePolicy.computeRelayDelayMillis(dispatch.header().deadline())
               : 0;
       dispatch.counters().sent.add(targets.size());
       addCancellation(

@@ -26,7 +26,7 @@ final class Delivery {
       Relay localRelay,
       FlushScheduler scheduler,
       Function<String, CallChannel> channelSupplier,
-      RelayHealth health) {}
+      PeerHealth health) {}
 
   /** A hedge that would add to an overload is considered again at this interval. */
   private static final long HEDGE_RETRY_MILLIS = 100;
@@ -94,7 +94,8 @@ final class Delivery {
   private void hedgeCalls() {
     List<RelayCall> silentCalls =
         relayCalls.stream().filter(call -> !call.hasFailedOver && !call.hasReply).toList();
-    if (silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
+    int targetCount = silentCalls.stream().mapToInt(call -> call.group.length).sum();
+    if (HedgePolicy.isIsolated(silentCalls.size(), targetCount, relayCalls.size())) {
       for (RelayCall call : silentCalls) {
         if (context.health.tryMarkSilent(routes.getRelays().get(call.relay))) {
           call.failOver();

@@ -23,7 +23,6 @@ record Dispatch(
     Executor executor,
     Runnable assemblyListener,
     TargetRouter router,
-    ReplicaSelector replicas,
     Predicate<String> isOutdatedMember,
     SummaryStore summaries,
     Map<String, Layout> layouts,

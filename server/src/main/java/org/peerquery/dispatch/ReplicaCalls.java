@@ -3,10 +3,10 @@ package org.peerquery.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.peerquery.dispatch.PeerHealth.ReplicaJob;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
-import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 
@@ -15,16 +15,6 @@ import org.peerquery.proto.DispatchProto.Call.Priority;
  * if that fails or is slow. Confined to the event loop.
  */
 final class ReplicaCalls {
-  /**
-   * If more than one in this many is slow, so is the network, and hedging would add to its load.
-   */
-  private static final int HEDGED_SHARE_DIVISOR = 4;
-
-  private static final int MIN_HEDGED_COUNT = 3;
-
-  /** A request for more rows is slow by itself. */
-  private static final int MAX_SMALL_ROW_LIMIT = 1_024;
-
   private final class Call {
     final MemberRequest request;
     final Manifest manifest;
@@ -55,14 +45,16 @@ final class ReplicaCalls {
   }
 
   private final Dispatch dispatch;
-  private final ReplicaSelector replicas;
+  private final PeerHealth health;
+  private final HedgePolicy policy;
   private final CallScope scope;
   private final List<Call> allCalls = new ArrayList<>();
 
   ReplicaCalls(Dispatch dispatch, CallScope scope) {
     this.dispatch = dispatch;
     this.scope = scope;
-    this.replicas = dispatch.replicas();
+    this.health = dispatch.router().getHealth();
+    this.policy = dispatch.router().getHedgePolicy();
   }
 
   void sendRequests(List<MemberRequest> requests) {
@@ -71,13 +63,12 @@ final class ReplicaCalls {
     }
     List<Call> calls = requests.stream().map(Call::new).toList();
     allCalls.addAll(calls);
-    replicas.getRetryBudget().recordRequests(calls.size());
+    policy.recordCalls(calls.size());
     sendCalls(calls);
-    long minDelayMillis =
-        dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT ? 0 : computeForcedDelayMillis();
     scheduleHedge(
         calls,
-        Math.max(minDelayMillis, replicas.getHedgeDelayMillis()),
+        policy.computeReplicaDelayMillis(
+            dispatch.selection().rowLimit(), dispatch.header().deadline()),
         computeForcedDelayMillis());
   }
 
@@ -94,8 +85,8 @@ final class ReplicaCalls {
   }
 
   /**
-   * After {@code forcedDelayMillis} it hedges however many calls are slow, within the {@link
-   * RetryBudget}, since the outage of a site silences many replicas at once.
+   * After {@code forcedDelayMillis} it hedges however many calls are slow, within the budget of the
+   * {@link HedgePolicy}.
    */
   private void scheduleHedge(List<Call> calls, long delayMillis, long forcedDelayMillis) {
     boolean isForced = forcedDelayMillis <= delayMillis;
@@ -108,9 +99,7 @@ final class ReplicaCalls {
                     .toList();
             if (!slowCalls.isEmpty()
                 && (isForced || hasFewPendingCalls())
-                && replicas
-                    .getRetryBudget()
-                    .tryAcquire(slowCalls.size(), isForced, System.nanoTime())) {
+                && policy.tryAcquire(slowCalls.size(), isForced)) {
               dispatch.counters().hedged.add(slowCalls.size());
               sendCalls(slowCalls);
             }
@@ -124,14 +113,12 @@ final class ReplicaCalls {
   }
 
   private boolean hasFewPendingCalls() {
-    int maxCount = Math.max(MIN_HEDGED_COUNT, allCalls.size() / HEDGED_SHARE_DIVISOR);
-    return allCalls.stream().filter(Call::canHedge).limit(maxCount + 1L).count() <= maxCount;
+    int pendingCount = (int) allCalls.stream().filter(Call::canHedge).count();
+    return HedgePolicy.isIsolated(pendingCount, pendingCount, allCalls.size());
   }
 
   private long computeForcedDelayMillis() {
-    return Math.max(
-        ReplicaSelector.MIN_HEDGE_DELAY_MILLIS,
-        QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline()));
+    return HedgePolicy.computeForcedDelayMillis(dispatch.header().deadline());
   }
 
   /** Sends each of {@code calls} to a replica that it has not been sent to. */
@@ -139,7 +126,7 @@ final class ReplicaCalls {
     long sentNanos = System.nanoTime();
     List<Target> targets = new ArrayList<>(calls.size());
     for (Call call : calls) {
-      String replica = replicas.selectReplica(call.manifest, call.askedReplicas, sentNanos);
+      String replica = health.selectReplica(call.manifest, ReplicaJob.READ, call.askedReplicas);
       call.askedReplicas.add(replica);
       targets.add(
           call.request
@@ -168,19 +155,17 @@ final class ReplicaCalls {
         || failure == UnreachedReason.LAYOUT_CHANGED) {
       call.askedReplicas
           .subList(0, call.askedReplicas.indexOf(replica))
-          .forEach(replicas::recordFailure);
-      replicas.recordLatency(System.nanoTime() - sentNanos);
+          .forEach(slower -> health.recordReplicaFailure(slower, ReplicaJob.READ));
+      policy.recordLatency(System.nanoTime() - sentNanos);
       call.finishCall(result);
       return;
     }
-    replicas.recordFailure(replica);
+    health.recordReplicaFailure(replica, ReplicaJob.READ);
     call.failureCount++;
     if (call.hasUnaskedReplica()
         && call.request.isAwaited().getAsBoolean()
         && (failure != UnreachedReason.OVERLOADED
-            || replicas
-                .getRetryBudget()
-                .tryAcquire(1, /* isRequired= */ true, System.nanoTime()))) {
+            || policy.tryAcquire(1, /* isRequired= */ true))) {
       sendCalls(List.of(call));
     } else if (call.failureCount == call.askedReplicas.size()) {
       call.finishCall(result);

@@ -101,7 +101,6 @@ final class SummaryStore {
 
   private final NettyTransport transport;
   private final TargetRouter router;
-  private final ReplicaSelector replicas = new ReplicaSelector();
   private final RecordCarryOver carryOver;
   private final MemoryPool budget;
   private final DispatchCounters counters;
@@ -276,7 +275,10 @@ final class SummaryStore {
     var request = SummaryProto.SummaryRequest.newBuilder().setPeer(entry.peer);
     if (manifest != null) {
       request
-          .setPeer(replicas.selectReplica(manifest, failedReplicas, System.nanoTime()))
+          .setPeer(
+              router
+                  .getHealth()
+                  .selectReplica(manifest, PeerHealth.ReplicaJob.SUMMARY, failedReplicas))
           .setSnapshotOwner(entry.peer)
           .setSnapshotId(manifest.snapshotId());
     } else if (entry.stored != null) {
@@ -303,7 +305,9 @@ final class SummaryStore {
                   } else if (summary == null
                       && manifest != null
                       && failedReplicas.size() < manifest.mirrors().holders().size()) {
-                    replicas.recordFailure(request.getPeer());
+                    router
+                        .getHealth()
+                        .recordReplicaFailure(request.getPeer(), PeerHealth.ReplicaJob.SUMMARY);
                     startFetch(
                         entry,
                         Stream.concat(failedReplicas.stream(), Stream.of(request.getPeer()))

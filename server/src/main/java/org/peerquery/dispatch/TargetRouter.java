@@ -5,13 +5,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.dispatch.PeerHealth.Route;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
@@ -32,15 +32,15 @@ final class TargetRouter {
   private final Supplier<RelayGroups> groupSupplier;
   private final Delivery.Context context;
   private final Map<String, CallChannel> channels = new HashMap<>();
-  private final RelayHealth health;
-  private final Detours relayedDetours;
-  private final Detours directDetours;
+  private final PeerHealth health;
+  private final HedgePolicy hedgePolicy = new HedgePolicy(System::nanoTime);
+  private final DetourProber prober;
   private long slowProbeNanos = System.nanoTime();
 
   TargetRouter(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
     this.transport = transport;
     this.groupSupplier = groupSupplier;
-    this.health = new RelayHealth(transport::isSuspected, System::nanoTime);
+    this.health = new PeerHealth(transport::isSuspected, System::nanoTime);
     this.context =
         new Delivery.Context(
             transport,
@@ -49,15 +49,21 @@ final class TargetRouter {
                 transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
             relay -> channels.computeIfAbsent(relay, RelayChannel::new),
             health);
-    this.relayedDetours =
-        new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
-    this.directDetours =
-        new Detours(
+    this.prober =
+        new DetourProber(
             transport.getEventLoop(),
-            (peers, relay, listener) ->
-                probePeers(
-                    peers, Objects.requireNonNullElse(relay, transport.getLocalName()), listener),
+            transport.getLocalName(),
+            health,
+            this::probePeers,
             this::listDetourRelays);
+  }
+
+  PeerHealth getHealth() {
+    return health;
+  }
+
+  HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
   }
 
   /**
@@ -70,8 +76,9 @@ final class TargetRouter {
   Runnable sendTargets(
       RequestHeader header, List<Target> targets, long hedgeDelayMillis, ResultListener listener) {
     boolean isDirect = header.priority() == Priority.IMMEDIATE;
-    Detours detours = isDirect ? directDetours : relayedDetours;
-    RelayGroups routes = isDirect && detours.isEmpty() ? RelayGroups.NONE : groupSupplier.get();
+    Route route = isDirect ? Route.DIRECT : Route.RELAYED;
+    RelayGroups routes =
+        isDirect && !health.hasRouteFailures() ? RelayGroups.NONE : groupSupplier.get();
     long startNanos = System.nanoTime();
     probeAvoidedRelays(routes);
     BitSet excluded =
@@ -81,19 +88,20 @@ final class TargetRouter {
         new Delivery(
             context,
             routes,
-            peer ->
-                isDirect
-                    ? Objects.requireNonNullElse(detours.findRelay(peer), transport.getLocalName())
-                    : detours.findRelay(peer),
+            peer -> {
+              String detour = health.findDetour(peer, route);
+              return detour == null && isDirect ? transport.getLocalName() : detour;
+            },
             header,
             targets,
             (index, result) -> {
               if (Results.isLinkFailure(result)) {
                 Target target = targets.get(index);
-                detours.recordFailure(target.peer(), startNanos);
+                health.recordRouteFailure(target.peer(), route, startNanos);
+                prober.scheduleProbes();
                 // A detour that remains was found while this call waited for a silent peer.
                 if (hedgeDelayMillis > 0
-                    && detours.findRelay(target.peer()) != null
+                    && health.findDetour(target.peer(), route) != null
                     && !header.deadline().isExpired()) {
                   cancellations.add(
                       sendTargets(
@@ -115,7 +123,7 @@ final class TargetRouter {
 
   /** Returns the relay that a request for {@code peer} takes, or else {@code peer}. */
   String selectNextHop(String peer) {
-    String relay = relayedDetours.findRelay(peer);
+    String relay = health.findDetour(peer, Route.RELAYED);
     if (relay == null) {
       RelayGroups routes = groupSupplier.get();
       int index = routes.selectRelay(peer, routes.findRelays(health::isUnusable));
@@ -126,7 +134,7 @@ final class TargetRouter {
 
   /** Returns the detour that immediate calls to {@code peer} take, or else {@code peer}. */
   String selectDirectHop(String peer) {
-    String relay = directDetours.findRelay(peer);
+    String relay = health.findDetour(peer, Route.DIRECT);
     return relay == null || relay.equals(transport.getLocalName()) ? peer : relay;
   }
 

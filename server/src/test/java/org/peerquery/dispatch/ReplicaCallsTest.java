@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -160,14 +161,10 @@ class ReplicaCallsTest {
     addSnapshot(6, 1, "Kant");
     Dispatcher dispatcher = pinSnapshot(1, "p6");
     assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
-    assertThat(listReplicas(new ReplicaSelector(), 0)).containsExactly(OWNER, "p6", "p7");
-    ReplicaSelector selector = ((ScreeningDispatcher) dispatcher).replicas();
-    assertThat(
-            network
-                .getPeer(0)
-                .getTransport()
-                .getEventLoop()
-                .submit(() -> listReplicas(selector, 0)))
+    assertThat(listReplicas(new PeerHealth(_ -> false, System::nanoTime)))
+        .containsExactly(OWNER, "p6", "p7");
+    PeerHealth health = ((ScreeningDispatcher) dispatcher).router().getHealth();
+    assertThat(network.getPeer(0).getTransport().getEventLoop().submit(() -> listReplicas(health)))
         .succeedsWithin(Duration.ofSeconds(30))
         .isEqualTo(List.of("p6", "p7", OWNER));
     assertThat(heldCount).hasValueLessThanOrEqualTo(1);
@@ -228,21 +225,23 @@ class ReplicaCallsTest {
         .forEach(CompletableFuture::join);
 
     assertThat(((ScreeningDispatcher) dispatcher).counters().hedged.sum())
-        .isLessThan(RetryBudget.CAPACITY + 2L * subqueries.size());
+        .isLessThan(HedgePolicy.CAPACITY + 2L * subqueries.size());
   }
 
   @Test
   void retryBudgetKeepsHalfForRequiredRetriesAndRefills() {
-    RetryBudget budget = new RetryBudget(0);
-    assertThat(budget.tryAcquire(RetryBudget.CAPACITY / 2 + 1, false, 0)).isTrue();
-    assertThat(budget.tryAcquire(1, false, 0)).isFalse();
-    assertThat(budget.tryAcquire(RetryBudget.CAPACITY / 2 - 1, true, 0)).isTrue();
-    assertThat(budget.tryAcquire(1, true, 0)).isFalse();
+    AtomicLong nowNanos = new AtomicLong();
+    HedgePolicy budget = new HedgePolicy(nowNanos::get);
+    assertThat(budget.tryAcquire(HedgePolicy.CAPACITY / 2 + 1, false)).isTrue();
+    assertThat(budget.tryAcquire(1, false)).isFalse();
+    assertThat(budget.tryAcquire(HedgePolicy.CAPACITY / 2 - 1, true)).isTrue();
+    assertThat(budget.tryAcquire(1, true)).isFalse();
 
-    budget.recordRequests((int) (1.5 / RetryBudget.TOKENS_PER_REQUEST));
-    assertThat(budget.tryAcquire(1, true, 0)).isTrue();
-    assertThat(budget.tryAcquire(1, true, 0)).isFalse();
-    assertThat(budget.tryAcquire(1, false, RetryBudget.REFILL_NANOS)).isTrue();
+    budget.recordCalls((int) (1.5 / HedgePolicy.TOKENS_PER_CALL));
+    assertThat(budget.tryAcquire(1, true)).isTrue();
+    assertThat(budget.tryAcquire(1, true)).isFalse();
+    nowNanos.set(HedgePolicy.REFILL_NANOS);
+    assertThat(budget.tryAcquire(1, false)).isTrue();
   }
 
   @Test
@@ -261,10 +260,7 @@ class ReplicaCallsTest {
     Dispatcher exhausted =
         TestNetwork.createDirectDispatcher(transport, new Relay(transport), new MemoryPool(0))
             .pinManifests(createManifests(1, "p6"));
-    ((ScreeningDispatcher) exhausted)
-        .replicas()
-        .getRetryBudget()
-        .tryAcquire(Integer.MAX_VALUE, true, System.nanoTime());
+    ((ScreeningDispatcher) exhausted).router().getHedgePolicy().tryAcquire(Integer.MAX_VALUE, true);
     assertThat(findName(exhausted, "Kant").failure()).isEqualTo(UnreachedReason.OVERLOADED);
   }
 
@@ -295,11 +291,13 @@ class ReplicaCallsTest {
 
   @Test
   void replicaThatFailedLongestAgoIsPreferredUntilThePenaltyEnds() {
-    ReplicaSelector selector = new ReplicaSelector();
-    List.of("p7", OWNER, "p6").forEach(selector::recordFailure);
-    assertThat(listReplicas(selector, 0)).containsExactly("p7", OWNER, "p6");
-    assertThat(listReplicas(selector, 2 * ReplicaSelector.PENALTY_NANOS))
-        .containsExactly(OWNER, "p6", "p7");
+    AtomicLong nowNanos = new AtomicLong();
+    PeerHealth health = new PeerHealth(_ -> false, nowNanos::incrementAndGet);
+    List.of("p7", OWNER, "p6")
+        .forEach(replica -> health.recordReplicaFailure(replica, PeerHealth.ReplicaJob.READ));
+    assertThat(listReplicas(health)).containsExactly("p7", OWNER, "p6");
+    nowNanos.addAndGet(2 * PeerHealth.PENALTY_NANOS);
+    assertThat(listReplicas(health)).containsExactly(OWNER, "p6", "p7");
   }
 
   @Test
@@ -333,11 +331,11 @@ class ReplicaCallsTest {
     assertThat(results).containsExactly(createResult(1, "Kant"), SubqueryResult.EMPTY);
   }
 
-  private static List<String> listReplicas(ReplicaSelector selector, long laterNanos) {
+  private static List<String> listReplicas(PeerHealth health) {
     Manifest manifest = createManifests(1, "p6", "p7").listSnapshotManifests().getFirst();
     List<String> replicas = new ArrayList<>();
     while (replicas.size() < 3) {
-      replicas.add(selector.selectReplica(manifest, replicas, System.nanoTime() + laterNanos));
+      replicas.add(health.selectReplica(manifest, PeerHealth.ReplicaJob.READ, replicas));
     }
     return replicas;
   }
