@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.protocol.Protocol;
@@ -33,7 +34,12 @@ final class VoterFinder implements AutoCloseable {
   private final Transport transport;
   private final MemberDirectory directory;
   private final ExecutorService searchThread = Tasks.createPool("registry-search", 1, 1);
-  private volatile Deadline nextSearch = Deadline.afterMillis(SEARCH_INTERVAL_MILLIS);
+
+  /**
+   * Null while polls have a leader. The wait starts with the first that has none, and not with the
+   * previous one, which is usually older: all members would then search at the same moment.
+   */
+  private volatile @Nullable Deadline nextSearch = Deadline.afterMillis(SEARCH_INTERVAL_MILLIS);
 
   private volatile boolean isRefused;
 
@@ -49,12 +55,14 @@ final class VoterFinder implements AutoCloseable {
   void recordPoll(boolean hasLeader) {
     if (hasLeader) {
       isRefused = false;
+      nextSearch = null;
+      return;
     }
-    boolean isDue = !hasLeader && nextSearch.isExpired();
-    if (hasLeader || isDue) {
+    Deadline search = nextSearch;
+    if (search == null || search.isExpired()) {
       nextSearch = Deadline.afterMillis(SEARCH_INTERVAL_MILLIS);
     }
-    if (isDue) {
+    if (search != null && search.isExpired()) {
       var _ = Tasks.submitTask(searchThread, this::searchVoters);
     }
   }

@@ -2,6 +2,7 @@ package org.peerquery.registry.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,8 +36,6 @@ import org.peerquery.wire.Messages;
  */
 final class Watcher implements AutoCloseable {
   private static final long REPLY_MARGIN_MILLIS = 5_000;
-  private static final long MIN_RETRY_MILLIS = 50;
-  private static final long MAX_RETRY_MILLIS = 2_000;
 
   private final Transport transport;
   private final ScheduledExecutorService timer;
@@ -51,6 +50,7 @@ final class Watcher implements AutoCloseable {
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(Short.MAX_VALUE));
+  private final PollBackoff backoff = new PollBackoff(new Random());
   private final Set<String> refusingVoters = ConcurrentHashMap.newKeySet();
   private volatile RegistryProto.MappingProblems problems =
       RegistryProto.MappingProblems.getDefaultInstance();
@@ -83,7 +83,7 @@ final class Watcher implements AutoCloseable {
   }
 
   void startPolling() {
-    pollVoter(MIN_RETRY_MILLIS);
+    pollVoter();
   }
 
   /** Ends the running poll, so that the next one also watches the graph. */
@@ -166,7 +166,7 @@ final class Watcher implements AutoCloseable {
     return NodeStatus.fromProto(status);
   }
 
-  private void pollVoter(long retryMillis) {
+  private void pollVoter() {
     Deadline deadline = Deadline.afterMillis(Protocol.WATCH_MILLIS + REPLY_MARGIN_MILLIS);
     runningPoll = deadline;
     if (closed) {
@@ -189,15 +189,26 @@ final class Watcher implements AutoCloseable {
                   finder.recordPoll(failure == null && status.hasLeader());
                   removalCheck.recordPoll(isLockedOut());
                   if (failure == null && status.hasLeader()) {
-                    pollVoter(MIN_RETRY_MILLIS);
+                    backoff.recordLeader();
+                    pollVoter();
                   } else {
-                    voterIndex.incrementAndGet();
-                    Tasks.scheduleUnlessDone(
-                        new CompletableFuture<>(),
-                        timer,
-                        retryMillis,
-                        () -> pollVoter(Math.min(2 * retryMillis, MAX_RETRY_MILLIS)));
+                    scheduleRetry(failure, deadline);
                   }
                 });
+  }
+
+  /**
+   * A follower of the graph has its connections to the voters, a refused key must be reported soon,
+   * and the timeouts of polls are spread already.
+   */
+  private void scheduleRetry(@Nullable Throwable failure, Deadline poll) {
+    boolean isUrgent = follower.isFollowing() || !refusingVoters.isEmpty() || poll.isExpired();
+    PollBackoff.Retry retry =
+        backoff.chooseRetry(failure == null, isUrgent ? 0 : directory.listMembers().size());
+    if (retry.changesVoter()) {
+      voterIndex.incrementAndGet();
+    }
+    Tasks.scheduleUnlessDone(
+        new CompletableFuture<>(), timer, retry.delayMillis(), this::pollVoter);
   }
 }
