@@ -21,25 +21,38 @@ import org.peerquery.transport.Role;
  * <p>It leaves out those that are much farther or slower than the best. The others are in the order
  * of a rendezvous hash, so the asker's plans stay cached at its first choice, and the askers of a
  * failed coordinator spread evenly. A busy asker divides its SQL texts among its first few choices.
- * See journal/coordinator-choice.md.
+ * A refusal does not change the order: in an overload all coordinators refuse, and askers that
+ * moved would have their plans searched twice. See journal/coordinator-choice.md.
  */
 final class CoordinatorRanking {
   private static final int MIN_SPILL_THRESHOLD = 2;
-  private static final int MAX_SPILL_THRESHOLD = 8;
 
-  /** Within those bounds, an asker with this many active queries uses every coordinator. */
+  /** An asker with this many active queries uses every coordinator. */
   private static final int FULL_SPREAD_COUNT = 64;
 
   /** An asker uses one more coordinator for each such rate of its queries. */
-  private static final double QUERIES_PER_SECOND_STEP = 2;
+  private static final double RATE_STEP = 2;
+
+  /**
+   * Two coordinators are balanced without splitting any but the busiest askers, and each would
+   * search a split asker's plans again.
+   */
+  private static final double PAIR_RATE_STEP = 64;
 
   private static final double RATE_WINDOW_SECONDS = 10;
 
   /** A cost is as good as the lowest up to half as much again, plus this. */
   private static final double COST_TOLERANCE_MILLIS = 10;
 
-  /** Healthy coordinators differ by this much, which is not worth a cold plan cache. */
-  private static final double IGNORED_DELAY_MILLIS = 25;
+  // Healthy coordinators differ by this much, which is not worth a cold plan cache.
+  private static final double IGNORED_TRANSIT_MILLIS = 50;
+  private static final double IGNORED_WAIT_MILLIS = 150;
+
+  /** Bounds a sample, so that it takes three late replies to move an asker, and not one pause. */
+  private static final double MAX_TRANSIT_MILLIS = 150;
+
+  /** With a longer wait the cores are saturated, which delays the transit too. */
+  private static final double MAX_IDLE_WAIT_MILLIS = 25;
 
   private static final double DELAY_WEIGHT = 0.2;
 
@@ -54,11 +67,27 @@ final class CoordinatorRanking {
     double roundTripMillis;
 
     boolean isMeasured;
-    double delayMillis;
-    long delayNanos;
+
+    /** The coordinator's own mean, as of its latest reply. */
+    double waitMillis;
+
+    double transitMillis;
+    long updateNanos;
 
     double getDelayMillis(long nowNanos) {
-      return isMeasured ? delayMillis * computeDecay(nowNanos - delayNanos, DELAY_FADE_SECONDS) : 0;
+      double decay = computeDecay(nowNanos - updateNanos, DELAY_FADE_SECONDS);
+      return Math.max(0, decay * waitMillis - IGNORED_WAIT_MILLIS)
+          + Math.max(0, decay * transitMillis - IGNORED_TRANSIT_MILLIS);
+    }
+
+    void addTransit(double sampleMillis, long nowNanos) {
+      double decay = computeDecay(nowNanos - updateNanos, DELAY_FADE_SECONDS);
+      waitMillis *= decay;
+      transitMillis *= decay;
+      transitMillis +=
+          DELAY_WEIGHT * (Math.clamp(sampleMillis, 0, MAX_TRANSIT_MILLIS) - transitMillis);
+      updateNanos = nowNanos;
+      isMeasured = true;
     }
   }
 
@@ -108,15 +137,17 @@ final class CoordinatorRanking {
    */
   synchronized void recordDelay(String coordinator, long waitNanos, long transitNanos) {
     Candidate candidate = getCandidate(coordinator);
-    double sampleMillis = convertToMillis(waitNanos);
-    if (candidate.isMeasured) {
-      sampleMillis += Math.max(0, convertToMillis(transitNanos) - candidate.roundTripMillis);
-    }
-    long nowNanos = nanoClock.getAsLong();
-    double delayMillis = candidate.getDelayMillis(nowNanos);
-    candidate.delayMillis = delayMillis + DELAY_WEIGHT * (sampleMillis - delayMillis);
-    candidate.delayNanos = nowNanos;
-    candidate.isMeasured = true;
+    double waitMillis = convertToMillis(waitNanos);
+    candidate.addTransit(
+        candidate.isMeasured && waitMillis <= MAX_IDLE_WAIT_MILLIS
+            ? convertToMillis(transitNanos) - candidate.roundTripMillis
+            : 0,
+        nanoClock.getAsLong());
+    candidate.waitMillis = waitMillis;
+  }
+
+  synchronized void recordMissedDeadline(String coordinator) {
+    getCandidate(coordinator).addTransit(MAX_TRANSIT_MILLIS, nanoClock.getAsLong());
   }
 
   synchronized void addActiveCount(String coordinator, int change) {
@@ -133,12 +164,10 @@ final class CoordinatorRanking {
     if (choices.isEmpty()) {
       return null;
     }
-    int spreadCount =
-        Math.min(choices.size(), 1 + (int) (queriesPerSecond / QUERIES_PER_SECOND_STEP));
+    double rateStep = coordinators.size() == 2 ? PAIR_RATE_STEP : RATE_STEP;
+    int spreadCount = Math.min(choices.size(), 1 + (int) (queriesPerSecond / rateStep));
     choices.subList(0, spreadCount).sort(Comparator.comparingLong(name -> computeScore(sql, name)));
-    int spillThreshold =
-        Math.clamp(
-            FULL_SPREAD_COUNT / coordinators.size(), MIN_SPILL_THRESHOLD, MAX_SPILL_THRESHOLD);
+    int spillThreshold = Math.max(MIN_SPILL_THRESHOLD, FULL_SPREAD_COUNT / coordinators.size());
     for (String name : choices) {
       if (getCandidate(name).activeCount < spillThreshold) {
         return name;
@@ -171,7 +200,7 @@ final class CoordinatorRanking {
           !candidate.isMeasured && measuredCount > 1
               ? minDelayMillis
               : candidate.getDelayMillis(nowNanos);
-      costs[index] = candidate.roundTripMillis + Math.max(0, delayMillis - IGNORED_DELAY_MILLIS);
+      costs[index] = candidate.roundTripMillis + delayMillis;
       minCost = Math.min(minCost, costs[index]);
     }
     List<String> cheapest = new ArrayList<>();

@@ -38,18 +38,12 @@ final class QueryForwarder implements AutoCloseable {
   private static final long OUTAGE_POLL_MILLIS = 50;
   private static final long STAND_IN_RETRY_MILLIS = 500;
 
-  private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_TIMED_REPLY_BYTES = 64 << 10;
 
   /** A larger request is rare, and so a likely cause of the failure that it coincides with. */
   private static final int MAX_RESENT_BODY_BYTES = 64 << 10;
-
-  /** These failures carry no wait, and count as one of {@link #FAILURE_DELAY_NANOS}. */
-  private static final Set<ErrorCode> SLOW_CODES =
-      Set.of(ErrorCode.OVERLOADED, ErrorCode.DEADLINE_EXCEEDED);
-
-  private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final Set<ErrorCode> UNREACHABLE_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
@@ -68,7 +62,7 @@ final class QueryForwarder implements AutoCloseable {
 
   private final ResponseWriter responseWriter = new ResponseWriter();
 
-  /** Until when the latest refusal by a coordinator counts as evidence of overload. */
+  /** Until when the latest refusal by all coordinators counts as evidence of overload. */
   private volatile long overloadEndNanos = System.nanoTime();
 
   /** When a voter of a large network is next asked to stand in, after it has failed to. */
@@ -173,9 +167,9 @@ final class QueryForwarder implements AutoCloseable {
                   (written, failure) -> {
                     ranking.addActiveCount(target, -1);
                     if (failure != null
-                        && SLOW_CODES.contains(QueryRouter.getErrorCode(failure))
+                        && QueryRouter.getErrorCode(failure) == ErrorCode.DEADLINE_EXCEEDED
                         && !deadline.isCancelled()) {
-                      ranking.recordDelay(target, FAILURE_DELAY_NANOS, 0);
+                      ranking.recordMissedDeadline(target);
                     }
                     if (failure != null && Coordinator.isRampUpFailure(failure)) {
                       rampingName = target;
@@ -357,7 +351,10 @@ final class QueryForwarder implements AutoCloseable {
         failedNames.add(target);
       }
       if (code == ErrorCode.OVERLOADED && (!mayDecline || wasRefusedRecently())) {
-        overloadEndNanos = System.nanoTime() + OVERLOAD_PERIOD_NANOS;
+        // Only the refusal of a last resort shows that no other coordinator has room.
+        if (!mayDecline) {
+          overloadEndNanos = System.nanoTime() + OVERLOAD_PERIOD_NANOS;
+        }
         return false;
       }
       boolean declined = code == ErrorCode.OVERLOADED || code == ErrorCode.VERSION_UNCONFIRMED;

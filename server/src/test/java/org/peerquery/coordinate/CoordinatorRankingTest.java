@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -24,7 +25,7 @@ class CoordinatorRankingTest {
   private final CoordinatorRanking ranking = new CoordinatorRanking("bonn", () -> nowNanos);
 
   @ParameterizedTest
-  @CsvSource({"2, 8", "8, 8", "16, 4", "80, 2"})
+  @CsvSource({"2, 32", "8, 8", "16, 4", "80, 2"})
   void spillsSoonerAmongManyCoordinators(int coordinatorCount, int expectedThreshold) {
     List<String> ranked = ranking.updateMembers(createAddressBook(coordinatorCount));
     ranking.addActiveCount(ranked.getFirst(), expectedThreshold - 1);
@@ -47,8 +48,10 @@ class CoordinatorRankingTest {
   @Test
   void avoidsASlowLinkAfterItsHandshakeAndReturnsLater() {
     List<String> ranked = ranking.updateMembers(createAddressBook(3));
-    ranking.recordDelay(ranked.getFirst(), 0, 300 * MILLISECOND);
-    assertThat(listChoices()).containsExactly(ranked.getFirst());
+    for (int count = 0; count < 3; count++) {
+      ranking.recordDelay(ranked.getFirst(), 0, 300 * MILLISECOND);
+      assertThat(listChoices()).containsExactly(ranked.getFirst());
+    }
     ranking.recordDelay(ranked.getFirst(), 0, 300 * MILLISECOND);
     assertThat(listChoices()).containsExactly(ranked.get(1));
     nowNanos += TimeUnit.MINUTES.toNanos(2);
@@ -63,6 +66,32 @@ class CoordinatorRankingTest {
       assertThat(choice).isIn(ranked.subList(0, 2));
       ranking.recordDelay(choice, 400 * MILLISECOND, 0);
     }
+  }
+
+  @Test
+  void busyAskerStaysAtOneOfTwoEquallyOverloadedCoordinators() {
+    List<String> ranked = ranking.updateMembers(createAddressBook(2));
+    Random random = new Random(1);
+    int awayCount = 0;
+    for (int count = 0; count < 1_000; count++) {
+      nowNanos += 50 * MILLISECOND;
+      ranking.recordQuery();
+      String choice = ranking.chooseCoordinator("SELECT " + count, _ -> true);
+      awayCount += choice.equals(ranked.getFirst()) ? 0 : 1;
+      ranking.recordDelay(
+          choice, random.nextInt(380, 420) * MILLISECOND, random.nextInt(300) * MILLISECOND);
+    }
+    assertThat(awayCount).isLessThan(10);
+  }
+
+  @Test
+  void leavesACoordinatorThatQueuesOrMissesDeadlines() {
+    List<String> ranked = ranking.updateMembers(createAddressBook(3));
+    ranking.recordDelay(ranked.get(0), 400 * MILLISECOND, 0);
+    assertThat(listChoices()).containsExactly(ranked.get(1));
+    ranking.recordDelay(ranked.get(2), 0, 0);
+    IntStream.range(0, 3).forEach(_ -> ranking.recordMissedDeadline(ranked.get(1)));
+    assertThat(listChoices()).containsExactly(ranked.get(2));
   }
 
   /** 800 askers share 400 queries a second by Zipf's law, and each has 100 SQL texts. */
