@@ -190,17 +190,25 @@ final class Coordinator implements AutoCloseable {
    */
   private CompletableFuture<QueryReply> runOnCurrentVersion(
       QueryCall call, boolean mayDecline, Deadline deadline) {
-    NetworkView localView = graphs.getLatestView();
-    if (localView == null) {
+    if (graphs.getLatestView() == null) {
       return confirmVersion(mayDecline, deadline)
           .thenCompose(versions -> runOnConfirmed(call, versions, deadline));
     }
-    Deadline speculationDeadline = deadline.shortenBy(0);
-    CompletableFuture<QueryReply> speculation = runOnView(call, localView, speculationDeadline);
-    if (speculation.isCompletedExceptionally()
-        && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
-      return speculation;
+    // A query that is refused costs the voters nothing, and one that has waited gets a newer view.
+    return admitQuery(call, deadline)
+        .thenCompose(permit -> runSpeculatively(call, mayDecline, deadline, permit));
+  }
+
+  private CompletableFuture<QueryReply> runSpeculatively(
+      QueryCall call, boolean mayDecline, Deadline deadline, AdmissionController.Permit permit) {
+    NetworkView localView = graphs.getLatestView();
+    if (localView == null) {
+      permit.close();
+      return runOnCurrentVersion(call, mayDecline, deadline);
     }
+    Deadline speculationDeadline = deadline.shortenBy(0);
+    CompletableFuture<QueryReply> speculation =
+        startWorker(call, localView, speculationDeadline, permit);
     // Only queries with the same confirmation timeout can share one.
     CompletableFuture<Versions> confirmation =
         mayDecline && deadline.getRemainingMillis() >= 2 * QueryBudget.FIRST_CONFIRMATION_MILLIS
@@ -263,7 +271,8 @@ final class Coordinator implements AutoCloseable {
   private CompletableFuture<QueryReply> runInTime(
       QueryCall call, NetworkView view, Deadline deadline) {
     return QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis())
-        ? runOnView(call, view, deadline)
+        ? admitQuery(call, deadline)
+            .thenCompose(permit -> startWorker(call, view, deadline, permit))
         : createFailure(
             ErrorCode.VERSION_UNCONFIRMED,
             "obtained version "
@@ -271,21 +280,20 @@ final class Coordinator implements AutoCloseable {
                 + " too late to ask the peers within timeout_ms");
   }
 
-  private CompletableFuture<QueryReply> runOnView(
-      QueryCall call, NetworkView view, Deadline deadline) {
-    return admission
-        .admitQuery(call.request().asker(), call.request().clientId(), deadline)
-        .thenCompose(
-            permit -> {
-              try {
-                return CompletableFuture.supplyAsync(
-                    () -> runAdmitted(call, view, deadline, permit), workers);
-              } catch (RejectedExecutionException e) {
-                permit.close();
-                return createFailure(
-                    ErrorCode.UNAVAILABLE, "is shutting down or cannot start a thread");
-              }
-            });
+  private CompletableFuture<AdmissionController.Permit> admitQuery(
+      QueryCall call, Deadline deadline) {
+    return admission.admitQuery(call.request().asker(), call.request().clientId(), deadline);
+  }
+
+  private CompletableFuture<QueryReply> startWorker(
+      QueryCall call, NetworkView view, Deadline deadline, AdmissionController.Permit permit) {
+    try {
+      return CompletableFuture.supplyAsync(
+          () -> runAdmitted(call, view, deadline, permit), workers);
+    } catch (RejectedExecutionException e) {
+      permit.close();
+      return createFailure(ErrorCode.UNAVAILABLE, "is shutting down or cannot start a thread");
+    }
   }
 
   private QueryReply runAdmitted(
