@@ -66,10 +66,9 @@ public final class AdmissionController {
     this.eventLoop = eventLoop;
     this.backgroundExecutor = backgroundExecutor;
     backgroundPermits = new Semaphore(Math.max(1, coreCount / 4));
-    int searchLimit = Math.max(MIN_CORE_LIMIT, 3 * coreCount / 4);
     searches =
         createSemaphore(
-            _ -> Math.min(searchLimit, queryLimit.getLagLimit()),
+            _ -> computeSearchLimit(coreCount),
             0.75,
             "more queries of new shapes are arriving than can be planned; retry later");
     largeQueries =
@@ -93,6 +92,15 @@ public final class AdmissionController {
   /** Returns whether no search and few queries run. */
   public boolean isNearlyIdle() {
     return searches.getRunningCount() == 0 && queries.getRunningCount() < MAX_IDLE_QUERY_COUNT;
+  }
+
+  /**
+   * On contended cores, more searches would only slow each other until some miss their deadlines,
+   * and would starve the background searches that end an overload.
+   */
+  private int computeSearchLimit(int coreCount) {
+    int limit = (queryLimit.isContended() ? 1 : 3) * coreCount / 4;
+    return Math.min(Math.max(MIN_CORE_LIMIT, limit), queryLimit.getLagLimit());
   }
 
   private static FairSemaphore createSemaphore(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.peerquery.coordinate.admission.AdmissionController.Permit;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 
 final class AdmissionControllerTest {
   private static final int LIMIT = QueryLimit.MIN_LIMIT;
@@ -135,6 +137,15 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void contendedCoresRunAThirdAsManySearches() {
+    AdmissionController large =
+        new AdmissionController(32, backgroundTasks::add, Runnable::run, queryLimit);
+    assertThat(countSearchPermits(large, 0)).isEqualTo(24);
+    IntStream.range(0, 100).forEach(_ -> queryLimit.recordStartDelay(TimeUnit.SECONDS.toNanos(1)));
+    assertThat(countSearchPermits(large, 0)).isEqualTo(8);
+  }
+
+  @Test
   void oversizedRequestRunsAloneBesideSmallOnes() {
     MemoryPool pool = new MemoryPool(12_000_000);
     CompletableFuture<Boolean> first = new CompletableFuture<>();
@@ -145,6 +156,17 @@ final class AdmissionControllerTest {
     first.cancel(false);
     RequestMemory.reserveRequest(pool, 50_000, others);
     RequestMemory.reserveRequest(pool, 50_000, others);
+  }
+
+  /** Nests searches of distinct askers until one is refused. */
+  private static int countSearchPermits(AdmissionController controller, int runningCount) {
+    try (Permit permit =
+        controller.admitQuery("peer" + runningCount, 0, Deadline.afterMillis(0)).join()) {
+      permit.recordCacheMiss();
+      return permit.runSearch(() -> countSearchPermits(controller, runningCount + 1));
+    } catch (PeerQueryException refusal) {
+      return runningCount;
+    }
   }
 
   private Permit admitAtOnce(String asker) {
