@@ -101,7 +101,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
 
   @Override
   public boolean shedRequest(long clientId) {
-    if (!throttle.isShedding(clientId)) {
+    if (!throttle.isShedding(clientId, activeQueries.getUsedAmount(clientId))) {
       return false;
     }
     counters.addCount(Counter.QUERIES_ASKED, 1);

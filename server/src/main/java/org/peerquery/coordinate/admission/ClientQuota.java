@@ -27,9 +27,13 @@ public final class ClientQuota {
     return usedAmount;
   }
 
+  public synchronized long getUsedAmount(long clientId) {
+    return amountsByClient.getOrDefault(clientId, 0L);
+  }
+
   /** Reserves {@code amount} if the client's share allows it. Any amount fits an unused quota. */
   public synchronized boolean tryReserve(long clientId, long amount) {
-    long ownAmount = amountsByClient.getOrDefault(clientId, 0L);
+    long ownAmount = getUsedAmount(clientId);
     long share = Math.max(guaranteedAmount, (capacity - usedAmount + ownAmount) * 3 / 4);
     if (amount > 0 && usedAmount > 0 && ownAmount + amount > share) {
       return false;

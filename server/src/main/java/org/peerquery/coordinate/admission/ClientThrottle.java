@@ -11,14 +11,16 @@ import java.util.function.LongSupplier;
  *
  * <p>Each client has a token bucket. A refusal takes a token, and an answer adds {@link
  * #TOKENS_PER_ANSWER}, so the bucket empties only while the coordinators still get over twice the
- * queries that they can answer. See journal/admission.md.
+ * queries that they can answer. Until an emptied bucket is full again, each query in progress holds
+ * a token, since many more would otherwise pass before the first is refused. See
+ * journal/admission.md.
  */
 public final class ClientThrottle {
   static final int MAX_TOKEN_COUNT = 8;
   static final int TOKENS_PER_ANSWER = 1;
   static final int TOKENS_PER_SECOND = 2;
 
-  private record Bucket(double tokenCount, long updateNanos) {}
+  private record Bucket(double tokenCount, long updateNanos, boolean wasEmpty) {}
 
   private final LongSupplier nanoClock;
 
@@ -29,8 +31,9 @@ public final class ClientThrottle {
     this.nanoClock = nanoClock;
   }
 
-  public synchronized boolean isShedding(long clientId) {
-    return countTokens(clientId) < 1;
+  public synchronized boolean isShedding(long clientId, long activeCount) {
+    double tokenCount = countTokens(clientId);
+    return tokenCount < MAX_TOKEN_COUNT && wasEmpty(clientId) && tokenCount - activeCount < 1;
   }
 
   public synchronized void recordAnswer(long clientId) {
@@ -42,12 +45,19 @@ public final class ClientThrottle {
   }
 
   private void addTokens(long clientId, int change) {
-    double tokenCount = Math.max(0, countTokens(clientId) + change);
+    double previousCount = countTokens(clientId);
+    double tokenCount = Math.max(0, previousCount + change);
+    boolean wasEmpty = tokenCount < 1 || (previousCount < MAX_TOKEN_COUNT && wasEmpty(clientId));
     if (tokenCount >= MAX_TOKEN_COUNT) {
       bucketsByClient.remove(clientId);
     } else {
-      bucketsByClient.put(clientId, new Bucket(tokenCount, nanoClock.getAsLong()));
+      bucketsByClient.put(clientId, new Bucket(tokenCount, nanoClock.getAsLong(), wasEmpty));
     }
+  }
+
+  private boolean wasEmpty(long clientId) {
+    Bucket bucket = bucketsByClient.get(clientId);
+    return bucket != null && bucket.wasEmpty();
   }
 
   private double countTokens(long clientId) {

@@ -15,7 +15,7 @@ final class ClientThrottleTest {
   void shedsNothingWhileHalfOfTheQueriesAreAnswered() {
     for (int index = 0; index < 100; index++) {
       throttle.recordRefusal(1);
-      assertThat(throttle.isShedding(1)).isFalse();
+      assertThat(throttle.isShedding(1, 0)).isFalse();
       throttle.recordAnswer(1);
     }
   }
@@ -23,9 +23,25 @@ final class ClientThrottleTest {
   @Test
   void shedsOnlyTheRefusedClientAndOnlyBriefly() {
     IntStream.range(0, 1_000).forEach(_ -> throttle.recordRefusal(1));
-    assertThat(throttle.isShedding(1)).isTrue();
-    assertThat(throttle.isShedding(2)).isFalse();
+    assertThat(throttle.isShedding(1, 0)).isTrue();
+    assertThat(throttle.isShedding(2, 0)).isFalse();
     nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1) / ClientThrottle.TOKENS_PER_SECOND);
-    assertThat(throttle.isShedding(1)).isFalse();
+    assertThat(throttle.isShedding(1, 0)).isFalse();
+  }
+
+  @Test
+  void queriesInProgressHoldTokensOnlyUntilAnEmptiedBucketIsFull() {
+    throttle.recordRefusal(0);
+    assertThat(throttle.isShedding(0, 100)).isFalse();
+    for (int count = 1; count < ClientThrottle.MAX_TOKEN_COUNT; count++) {
+      throttle.recordRefusal(0);
+    }
+    for (int count = 1; count < ClientThrottle.MAX_TOKEN_COUNT; count++) {
+      throttle.recordAnswer(0);
+      assertThat(throttle.isShedding(0, count - 1)).isFalse();
+      assertThat(throttle.isShedding(0, count)).isTrue();
+    }
+    throttle.recordAnswer(0);
+    assertThat(throttle.isShedding(0, 100)).isFalse();
   }
 }
