@@ -35,7 +35,7 @@ public record Interval(
   }
 
   /** Returns a negative number if {@code value} lies below this range, and a positive one above. */
-  int locateValue(Object value) {
+  public int locateValue(Object value) {
     if (low != null && Values.compareValues(value, low) < (lowInclusive ? 0 : 1)) {
       return -1;
     }

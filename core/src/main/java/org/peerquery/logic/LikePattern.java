@@ -11,6 +11,14 @@ import org.peerquery.model.EvaluationMeter;
  */
 public record LikePattern(String pattern, boolean ignoreCase, boolean negated)
     implements TextPattern {
+  /** The first spelling of a word of a literal. In a text, a wildcard can continue that word. */
+  public record WordPart(String spelling, boolean startsWord, boolean endsWord) {
+    /** Requires {@code startsWord}. */
+    public WordPattern.Word toWord() {
+      return new WordPattern.Word(List.of(spelling), /* isPrefix= */ !endsWord);
+    }
+  }
+
   /** Matches in O(pattern length x text length) by backtracking only to the last {@code %}. */
   @Override
   public boolean matches(String text) {
@@ -78,6 +86,26 @@ public record LikePattern(String pattern, boolean ignoreCase, boolean negated)
     }
     literals.add(literal.toString());
     return literals;
+  }
+
+  /** Lists the parts of words that each matching text has. */
+  public List<WordPart> listWordParts() {
+    List<WordPart> parts = new ArrayList<>(2);
+    List<String> literals = listLiterals();
+    for (int literalIndex = 0; literalIndex < literals.size(); literalIndex++) {
+      String spelling = Words.spellText(literals.get(literalIndex)).getFirst();
+      List<String> words = Words.splitWords(spelling);
+      for (int index = 0; index < words.size(); index++) {
+        parts.add(
+            new WordPart(
+                words.get(index),
+                literalIndex == 0 || index > 0 || Words.isBoundary(spelling, 0),
+                literalIndex == literals.size() - 1
+                    || index < words.size() - 1
+                    || Words.isBoundary(spelling, spelling.length() - 1)));
+      }
+    }
+    return parts;
   }
 
   /** Returns the pattern that only {@code text} matches. */

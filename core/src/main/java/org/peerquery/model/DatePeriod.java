@@ -67,6 +67,15 @@ public record DatePeriod(LocalDate first, LocalDate last) {
     return !last.equals(LocalDate.MAX);
   }
 
+  /** Returns an int above the least, also for an open start. */
+  public int getFirstEpochDay() {
+    return toEpochDay(first);
+  }
+
+  public int getLastEpochDay() {
+    return toEpochDay(last);
+  }
+
   public boolean isWholeYear() {
     return first.getYear() == last.getYear()
         && first.getDayOfYear() == 1
@@ -111,6 +120,10 @@ public record DatePeriod(LocalDate first, LocalDate last) {
       return start.substring(0, MONTH_LENGTH);
     }
     return start + "/" + (hasEnd() ? last.toString() : OPEN_BOUND);
+  }
+
+  private static int toEpochDay(LocalDate day) {
+    return Math.clamp(day.toEpochDay(), Integer.MIN_VALUE + 1, Integer.MAX_VALUE);
   }
 
   private static Object convertDay(LocalDate day, ValueType type) {

@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -152,14 +153,9 @@ public final class ChangeImpact {
       }
       rows = new ArrayList<>(joined.get());
       rows.addAll(listInsertedRows(step.tableIndex()));
-      rows.removeIf(row -> row.get(pair.column()) == null || !passesTests(row, step));
+      rows.removeIf(row -> row.get(pair.column()) == null || !step.acceptsRow(row));
     }
     return Optional.of(rows.stream().map(row -> applyTerms(branch.terms(), row)).toList());
-  }
-
-  private static boolean passesTests(Row row, JoinPath.Step step) {
-    return step.tests().entrySet().stream()
-        .allMatch(test -> test.getValue().contains(row.get(test.getKey())));
   }
 
   private static Row applyTerms(List<Term> terms, Row row) {
@@ -199,24 +195,12 @@ public final class ChangeImpact {
 
   /** Returns the subquery for all published columns of the rows of {@code lookup}. */
   private static EncodedSubquery encodeLookup(Lookup lookup, RecordSchema schema) {
-    int columnCount = getRecordColumn(schema, lookup.tableIndex());
-    Conjunction part =
-        new Conjunction(
-            List.of(
-                new Atom(
-                    lookup.tableIndex(),
-                    IntStream.range(0, columnCount).toArray(),
-                    /* storedOnly= */ false)),
+    BitSet columns = new BitSet();
+    columns.set(0, getRecordColumn(schema, lookup.tableIndex()));
+    return new TableScan(schema, lookup.tableIndex(), columns)
+        .encodeSubquery(
             List.of(
                 new Constraint.Member(
-                    new Term.Variable(lookup.column()), Domain.ofPoints(lookup.values()))),
-            IntStream.range(0, columnCount)
-                .mapToObj(column -> new Output(column, new Term.Variable(column), List.of()))
-                .toList());
-    return GoalCodec.encodeSubquery(
-        new Subquery(
-            schema.getLayoutFingerprint(),
-            List.of(new Goal(columnCount, columnCount, part, List.of()))),
-        schema.getLayout());
+                    new Term.Variable(lookup.column()), Domain.ofPoints(lookup.values()))));
   }
 }

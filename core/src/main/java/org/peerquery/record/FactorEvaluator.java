@@ -13,7 +13,7 @@ import org.peerquery.model.Row;
 
 /** Runs the {@link FactorCode} of factors on the records of one set. Used by one thread. */
 final class FactorEvaluator {
-  private final RecordSet records;
+  private final RecordSource records;
   private final CallCache calls;
   private final Runnable workListener;
   private @Nullable Object[] bindings = new Object[16];
@@ -26,7 +26,7 @@ final class FactorEvaluator {
   private boolean stopsAtFirstMatch;
   private final List<@Nullable Object[]> tuples = new ArrayList<>();
 
-  FactorEvaluator(RecordSet records, CallCache calls, Runnable workListener) {
+  FactorEvaluator(RecordSource records, CallCache calls, Runnable workListener) {
     this.records = records;
     this.calls = calls;
     this.workListener = workListener;

@@ -53,7 +53,7 @@ final class FeatureValues {
       List<RecordFeature> features,
       BitSet strictColumns,
       List<Selection.Filter> filters,
-      RecordSet records,
+      RecordSource records,
       Runnable workListener) {
     this.features = features;
     this.strictColumns = strictColumns;

@@ -1,5 +1,6 @@
 package org.peerquery.record;
 
+import org.peerquery.model.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,16 @@ final class JoinPath {
       @Nullable JoinPath parent,
       int tableIndex,
       List<ColumnPair> equalities,
-      Map<Integer, Domain> tests) {}
+      Map<Integer, Domain> tests) {
+    boolean acceptsRow(Row row) {
+      for (Map.Entry<Integer, Domain> test : tests.entrySet()) {
+        if (!test.getValue().contains(row.get(test.getKey()))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
 
   private final RecordSchema schema;
   private final int id;

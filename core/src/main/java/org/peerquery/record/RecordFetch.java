@@ -27,6 +27,15 @@ public final class RecordFetch {
     }
   }
 
+  RecordSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the paths and columns that the goals read, in a set not to be modified. */
+  BitSet getShape() {
+    return neededShape;
+  }
+
   Locator getLocator() {
     return locator;
   }

@@ -87,13 +87,13 @@ public final class RecordPlan {
    */
   public void translateRecords(
       RecordFetch fetch,
-      RecordSet records,
+      RecordSource records,
       List<Selection.Filter> filters,
       @Nullable SortRange range,
       Runnable workListener,
       ObjIntConsumer<Row> rowConsumer) {
     List<Row> anchorRows =
-        records.getRows(fetch.getLocator().structure().anchor().getAnchorTable());
+        records.listAnchorRows(fetch.getLocator().structure().anchor().getAnchorTable());
     if (anchorRows.isEmpty()) {
       return;
     }

@@ -113,6 +113,25 @@ public final class RecordSchema {
     return query;
   }
 
+  /**
+   * Lists a scan for each table that has one of {@code columnIds}. It reads the columns of {@code
+   * neededShape} and of all earlier fetches.
+   */
+  synchronized List<TableScan> listScans(BitSet columnIds, BitSet neededShape) {
+    BitSet shape = (BitSet) neededShape.clone();
+    sharedShapes.values().forEach(shape::or);
+    List<TableScan> scans = new ArrayList<>();
+    for (int table = 0; table < layout.tables().size(); table++) {
+      int nextId = columnIds.nextSetBit(firstColumnIds[table]);
+      if (nextId >= 0 && nextId < firstColumnIds[table + 1]) {
+        scans.add(
+            new TableScan(
+                this, table, shape.get(firstColumnIds[table], firstColumnIds[table + 1])));
+      }
+    }
+    return scans;
+  }
+
   private BitSet getSharedShape(Locator.Structure locator) {
     return sharedShapes.computeIfAbsent(locator.anchor().getAnchorTable(), _ -> new BitSet());
   }

@@ -1,5 +1,7 @@
 package org.peerquery.record;
 
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -15,7 +17,8 @@ import org.peerquery.wire.Messages;
 
 /**
  * Some fetch outcomes of one member, as bytes. A row is stored once, however many of them have it.
- * No bytes are ever removed. Not thread-safe.
+ * No bytes are ever removed. Only {@link #findOutcome} and {@link #hasStructure} may run while
+ * another thread writes.
  */
 final class RecordSegment {
   private static final int BASE_BYTES = 512;
@@ -40,7 +43,10 @@ final class RecordSegment {
   private final ByteStringSet outcomes = new ByteStringSet();
 
   private int[] outcomesByEntry = new int[4];
-  private final BitSet usedEntries = new BitSet();
+  private boolean[] usedEntries = new boolean[outcomesByEntry.length];
+
+  /** Lookups share it. A writer holds it only after it has added the rows. */
+  private final StampedLock lock = new StampedLock();
 
   long getCreationNanos() {
     return creationNanos;
@@ -56,11 +62,30 @@ final class RecordSegment {
         + rows.getByteCount()
         + keys.getByteCount()
         + outcomes.getByteCount()
-        + (long) Integer.BYTES * outcomesByEntry.length;
+        + (Integer.BYTES + 1L) * outcomesByEntry.length;
   }
 
   boolean hasStructure(Locator.Structure structure) {
-    return structures.contains(structure);
+    long stamp = lock.readLock();
+    try {
+      return structures.contains(structure);
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  /** With {@code isUse}, the entry survives the next eviction. */
+  @Nullable FetchOutcome findOutcome(FetchKey key, boolean isUse) {
+    long stamp = lock.readLock();
+    try {
+      int entryIndex = findEntry(key);
+      if (entryIndex >= 0 && isUse) {
+        usedEntries[entryIndex] = true;
+      }
+      return entryIndex < 0 ? null : readOutcome(entryIndex);
+    } finally {
+      lock.unlockRead(stamp);
+    }
   }
 
   /** Returns the index of the entry for {@code key}, or -1. */
@@ -69,20 +94,27 @@ final class RecordSegment {
     return structureIndex < 0 ? -1 : keys.findIndex(encodeKey(structureIndex, key));
   }
 
-  void markUsed(int entryIndex) {
-    usedEntries.set(entryIndex);
-  }
-
   boolean isUsed(int entryIndex) {
-    return usedEntries.get(entryIndex);
+    return usedEntries[entryIndex];
   }
 
   void putEntry(FetchKey key, FetchOutcome outcome) {
-    int entryIndex = keys.addElement(encodeKey(structures.addElement(key.getStructure()), key));
-    if (entryIndex == outcomesByEntry.length) {
-      outcomesByEntry = Arrays.copyOf(outcomesByEntry, entryIndex + entryIndex / 2);
+    RecordSet records = outcome.records();
+    ByteBuffer encoded = encodeTables(records == null ? List.of() : records.getTables());
+    long stamp = lock.writeLock();
+    try {
+      encoded.putInt(0, outcome.exceededRowLimit());
+      encoded.putInt(
+          Integer.BYTES, records == null ? NO_RECORDS : shapes.addElement(records.getShape()));
+      int entryIndex = keys.addElement(encodeKey(structures.addElement(key.getStructure()), key));
+      if (entryIndex == outcomesByEntry.length) {
+        outcomesByEntry = Arrays.copyOf(outcomesByEntry, entryIndex + entryIndex / 2);
+        usedEntries = Arrays.copyOf(usedEntries, outcomesByEntry.length);
+      }
+      outcomesByEntry[entryIndex] = outcomes.addElement(Messages.wrapBytes(encoded.array()));
+    } finally {
+      lock.unlockWrite(stamp);
     }
-    outcomesByEntry[entryIndex] = outcomes.addElement(encodeOutcome(outcome));
   }
 
   FetchKey readKey(int entryIndex) {
@@ -154,21 +186,18 @@ final class RecordSegment {
     return Messages.wrapBytes(encoded.array());
   }
 
-  private ByteString encodeOutcome(FetchOutcome outcome) {
-    RecordSet records = outcome.records();
-    List<TableRows> tables = records == null ? List.of() : records.getTables();
+  /** Adds the rows, and returns an element of {@code outcomes} without its first two ints. */
+  private ByteBuffer encodeTables(List<TableRows> tables) {
     int intCount = 2;
     for (TableRows table : tables) {
       intCount += 2 + table.getRowCount();
     }
-    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES * intCount);
-    encoded.putInt(outcome.exceededRowLimit());
-    encoded.putInt(records == null ? NO_RECORDS : shapes.addElement(records.getShape()));
+    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES * intCount).position(2 * Integer.BYTES);
     for (TableRows table : tables) {
       encoded.putInt(table.getTableIndex()).putInt(table.getRowCount());
       table.listPackedRows().forEach(row -> encoded.putInt(rows.addElement(row)));
     }
-    return Messages.wrapBytes(encoded.array());
+    return encoded;
   }
 
   private static final class RowList extends AbstractList<ByteString> implements RandomAccess {

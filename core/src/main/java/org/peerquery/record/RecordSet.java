@@ -12,7 +12,7 @@ import org.peerquery.model.Row;
  * The stored rows that one fetch has returned, as a small database. A cell outside the fetch's
  * shape is NULL. Thread-safe.
  */
-public final class RecordSet {
+public final class RecordSet extends RecordSource {
   public static final RecordSet EMPTY = new RecordSet(new BitSet(), List.of());
 
   private final BitSet shape;
@@ -28,6 +28,7 @@ public final class RecordSet {
     rowsByTable.forEach((tableIndex, rows) -> tables.add(TableRows.ofRows(tableIndex, rows)));
   }
 
+  @Override
   public boolean isEmpty() {
     return tables.isEmpty();
   }
@@ -58,7 +59,12 @@ public final class RecordSet {
     return table == null ? List.of() : table.getRows();
   }
 
-  /** Returns at least the rows that have {@code key} in {@code column}. */
+  @Override
+  List<Row> listAnchorRows(int tableIndex) {
+    return getRows(tableIndex);
+  }
+
+  @Override
   List<Row> findCandidateRows(int tableIndex, int column, Object key) {
     TableRows table = findTable(tableIndex);
     return table == null ? List.of() : table.findCandidateRows(column, key);

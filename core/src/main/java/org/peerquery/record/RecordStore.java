@@ -1,14 +1,16 @@
 package org.peerquery.record;
 
-import java.util.ArrayList;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cached fetch outcomes of one state of one member. New ones go to the newest {@link
- * RecordSegment}. Eviction drops the oldest segment, and gives its used entries a second chance.
- * Thread-safe.
+ * RecordSegment}. Eviction drops the oldest segment, and gives its used entries a second chance. It
+ * spares the {@link MemberCopy}.
+ * Thread-safe. Only writers take its monitor.
  */
 public final class RecordStore {
   /** The entries whose records a change has left valid, and the others. */
@@ -17,8 +19,8 @@ public final class RecordStore {
   private final long segmentBytes;
   private final AtomicLong totalBytes;
 
-  /** From the oldest to the newest, whose entry for a key counts. */
-  private final List<RecordSegment> segments = new ArrayList<>(1);
+  /** From the newest, whose entry for a key counts, to the oldest. */
+  private final List<RecordSegment> segments = new CopyOnWriteArrayList<>();
 
   /** The newest segment, unless that is full or being evicted. */
   private @Nullable RecordSegment openSegment;
@@ -26,7 +28,9 @@ public final class RecordStore {
   /** That of the last lookup. */
   private volatile @Nullable RecordSchema schema;
 
-  private boolean isClosed;
+  private volatile MemberCopy copy = MemberCopy.EMPTY;
+  private volatile long copyBytes;
+  private volatile boolean isClosed;
 
   /**
    * @param segmentBytes the size from which a segment is full
@@ -38,14 +42,13 @@ public final class RecordStore {
   }
 
   /** Returns the outcome for {@code key}, and protects it from the next eviction. */
-  public synchronized @Nullable FetchOutcome findOutcome(FetchKey key) {
+  public @Nullable FetchOutcome findOutcome(FetchKey key) {
     schema = key.getStructure().anchor().getSchema();
-    for (int index = segments.size() - 1; index >= 0; index--) {
-      RecordSegment segment = segments.get(index);
-      int entryIndex = segment.findEntry(key);
-      if (entryIndex >= 0) {
-        segment.markUsed(entryIndex);
-        return segment.readOutcome(entryIndex);
+    for (RecordSegment segment : segments) {
+      FetchOutcome outcome = segment.findOutcome(key, /* isUse= */ true);
+      if (outcome != null) {
+        // A successor may have adopted the segment, and added the records of its own state.
+        return isClosed ? null : outcome;
       }
     }
     return null;
@@ -82,7 +85,7 @@ public final class RecordStore {
     long previousBytes = segment == null ? 0 : segment.getByteCount();
     if (segment == null) {
       segment = new RecordSegment();
-      segments.add(segment);
+      segments.addFirst(segment);
     }
     segment.putEntry(
         key,
@@ -95,9 +98,33 @@ public final class RecordStore {
     openSegment = segment.getByteCount() < segmentBytes ? segment : null;
   }
 
+  public MemberCopy getCopy() {
+    return copy;
+  }
+
+  public long getCopyByteCount() {
+    return copyBytes;
+  }
+
+  /** Also counts the indexes that {@code replacement} has gained. Returns false once closed. */
+  public synchronized boolean setCopy(MemberCopy replacement) {
+    if (!isClosed) {
+      long byteCount = replacement.getByteCount();
+      totalBytes.addAndGet(byteCount - copyBytes);
+      copyBytes = byteCount;
+      copy = replacement;
+    }
+    return !isClosed;
+  }
+
+  /** Gives {@code successor} the copied tables other than {@code changedTables}. */
+  public void passCopy(RecordStore successor, Set<Integer> changedTables) {
+    var _ = successor.setCopy(copy.omitTables(changedTables));
+  }
+
   /** Returns the age of the oldest segment, or -1 if there is none. */
   public synchronized long computeAgeNanos(long nowNanos) {
-    return segments.isEmpty() ? -1 : Math.max(0, nowNanos - segments.getFirst().getCreationNanos());
+    return segments.isEmpty() ? -1 : Math.max(0, nowNanos - segments.getLast().getCreationNanos());
   }
 
   /**
@@ -110,7 +137,7 @@ public final class RecordStore {
       if (segments.isEmpty()) {
         return;
       }
-      segment = segments.getFirst();
+      segment = segments.getLast();
       openSegment = segments.size() == 1 ? null : openSegment;
     }
     for (int entryIndex = 0; entryIndex < segment.getEntryCount(); entryIndex++) {
@@ -142,6 +169,7 @@ public final class RecordStore {
   }
 
   private synchronized List<RecordSegment> takeSegments() {
+    var _ = setCopy(MemberCopy.EMPTY);
     isClosed = true;
     return replaceSegments(List.of());
   }
@@ -149,7 +177,7 @@ public final class RecordStore {
   /** The few entries that have arrived meanwhile are copied, so that no commit adds a segment. */
   private synchronized void adoptSegments(List<RecordSegment> adopted) {
     if (!isClosed) {
-      for (RecordSegment recent : replaceSegments(adopted)) {
+      for (RecordSegment recent : replaceSegments(adopted).reversed()) {
         for (int index = 0; index < recent.getEntryCount(); index++) {
           putPackedOutcome(recent.readKey(index), recent.readOutcome(index));
         }
@@ -165,8 +193,8 @@ public final class RecordStore {
     segments.clear();
     segments.addAll(replacements);
     openSegment =
-        !segments.isEmpty() && segments.getLast().getByteCount() < segmentBytes
-            ? segments.getLast()
+        !segments.isEmpty() && segments.getFirst().getByteCount() < segmentBytes
+            ? segments.getFirst()
             : null;
     return previous;
   }
@@ -176,17 +204,17 @@ public final class RecordStore {
   }
 
   /** Does not count as a use. */
-  synchronized boolean hasRecords(FetchKey key) {
+  boolean hasRecords(FetchKey key) {
     for (RecordSegment segment : segments) {
-      int entryIndex = segment.findEntry(key);
-      if (entryIndex >= 0 && segment.readOutcome(entryIndex).records() != null) {
+      FetchOutcome outcome = segment.findOutcome(key, /* isUse= */ false);
+      if (outcome != null && outcome.records() != null) {
         return true;
       }
     }
     return false;
   }
 
-  private synchronized boolean hasStructure(Locator.Structure structure) {
+  private boolean hasStructure(Locator.Structure structure) {
     for (RecordSegment segment : segments) {
       if (segment.hasStructure(structure)) {
         return true;
@@ -195,11 +223,12 @@ public final class RecordStore {
     return false;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Segments have no other equality.
   private synchronized void moveEntryIfUsed(RecordSegment oldest, int entryIndex) {
     // A successor may be writing the segment.
     if (!isClosed && oldest.isUsed(entryIndex)) {
       FetchKey key = oldest.readKey(entryIndex);
-      if (segments.stream().skip(1).allMatch(newer -> newer.findEntry(key) < 0)) {
+      if (segments.stream().allMatch(other -> other == oldest || other.findEntry(key) < 0)) {
         putOutcome(key, oldest.readOutcome(entryIndex));
       }
     }

@@ -59,6 +59,15 @@ public final class PackedValues {
     }
   }
 
+  /** Returns the cells of the row that lies in {@code bytes} from {@code start} to {@code end}. */
+  public static @Nullable Object[] unpackCells(byte[] bytes, int start, int end) {
+    try {
+      return new RowReader(bytes, start, end).readCells();
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
   /** Returns the cells of a row, each text as its bytes in UTF-8. */
   public static @Nullable Object[] unpackUndecodedCells(ByteString packed) {
     try {

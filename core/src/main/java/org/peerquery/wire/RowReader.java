@@ -32,6 +32,12 @@ final class RowReader {
     byteCount = packed.size();
   }
 
+  RowReader(byte[] bytes, int start, int end) {
+    decodesText = true;
+    byteCount = end - start;
+    input = CodedInputStream.newInstance(bytes, start, byteCount);
+  }
+
   @Nullable Object readValue() throws IOException {
     int tag = input.readRawByte();
     return switch (tag) {

@@ -37,6 +37,12 @@ final class DispatchCounters {
 
   final LongAdder outdatedFetches = new LongAdder();
 
+  /** The fetches that copied tables have answered. */
+  final LongAdder copyLookups = new LongAdder();
+
+  /** The rows that scans for copies have read, those of failed ones at their limit. */
+  final LongAdder scannedRows = new LongAdder();
+
   final LongAdder hedged = new LongAdder();
   final LongAdder summaryBytes = new LongAdder();
 
@@ -55,6 +61,8 @@ final class DispatchCounters {
     totals.put("dispatch_kept_fetches", keptFetches.sum());
     totals.put("dispatch_outdated_fetches", outdatedFetches.sum());
     totals.put("dispatch_received_fetches", receivedFetches.sum());
+    totals.put("dispatch_copy_lookups", copyLookups.sum());
+    totals.put("dispatch_scanned_rows", scannedRows.sum());
     return totals;
   }
 }

@@ -78,7 +78,10 @@ public final class Dispatchers {
     transport.registerRequestHandler(SHARED_RECORDS, sharing);
     addressBook.addChangeListener(sharing::updateMembers);
     sharing.updateMembers();
+    TableCopier copier =
+        new TableCopier(new MemberReader(transport, router), addressBook, records, counters);
+    addressBook.addChangeListener(copier::updateMembers);
     return new ScreeningDispatcher(
-        transport.getEventLoop(), router, summaries, records, counters, addressBook::isOutdated);
+        transport.getEventLoop(), router, summaries, records, copier, counters, addressBook::isOutdated);
   }
 }

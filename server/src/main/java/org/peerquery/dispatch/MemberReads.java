@@ -40,11 +40,11 @@ final class MemberReads {
   private int liveCount;
   private int confirmedCount;
 
-  MemberReads(Dispatch dispatch, SummaryChecker checker, RecordCache cache) {
+  MemberReads(Dispatch dispatch, SummaryChecker checker, RecordCache cache, TableCopier copier) {
     this.dispatch = dispatch;
     this.checker = checker;
     this.scope = new CallScope(dispatch, dispatch.header());
-    this.recordReads = new RecordReads(dispatch, this, cache);
+    this.recordReads = new RecordReads(dispatch, this, cache, copier);
     this.collector = dispatch.collector();
     this.startNanos = dispatch.header().deadline().getStartNanos();
     this.predictions = new Predictions(checker, collector, startNanos, this::handleMismatch);

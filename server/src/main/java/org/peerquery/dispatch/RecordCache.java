@@ -1,5 +1,7 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.MemberCopy;
+import org.peerquery.record.RecordSource;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,6 +46,9 @@ final class RecordCache {
 
   /** Eviction keeps this fraction of the budget free, for the outcomes that arrive meanwhile. */
   private static final int RESERVE_DIVISOR = 16;
+
+  /** Copied tables leave this fraction of the budget to the records of larger members. */
+  private static final int UNCOPIED_SHARE_DIVISOR = 3;
 
   /** One committed state of a member, compared by identity. */
   static final class State {
@@ -168,6 +173,25 @@ final class RecordCache {
     } catch (PeerQueryException otherLayoutOrRelease) {
       return false;
     }
+  }
+
+  /** Returns whether a further table may be copied. */
+  boolean admitsCopy() {
+    return states.values().stream().mapToLong(state -> state.store.getCopyByteCount()).sum()
+        < maxBytes - maxBytes / UNCOPIED_SHARE_DIVISOR;
+  }
+
+  /** Returns false if {@code state} has been dropped. */
+  boolean putCopy(State state, MemberCopy copy) {
+    boolean isStored = state.store.setCopy(copy);
+    startEviction();
+    return isStored;
+  }
+
+  /** See {@link MemberCopy#findRecords}. */
+  @Nullable RecordSource findCopiedRecords(State state, RecordFetch fetch, int maxRecordCount) {
+    state.lastUseNanos = System.nanoTime();
+    return state.store.getCopy().findRecords(fetch, maxRecordCount);
   }
 
   /** Returns the waiters of each running fetch that other queries may join. On the event loop. */

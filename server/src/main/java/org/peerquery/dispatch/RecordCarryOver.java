@@ -42,6 +42,7 @@ record RecordCarryOver(
       store.close();
       return;
     }
+    store.passCopy(state.getStore(), change.changesByTable().keySet());
     ChangeImpact impact =
         new ChangeImpact(
             change.changesByTable(), subquery -> readRows(peer, subquery, next.getStateId()));
@@ -55,35 +56,10 @@ record RecordCarryOver(
 
   /** Blocks. Returns null unless the member has read all rows in the state {@code stateId}. */
   private @Nullable List<Row> readRows(String peer, EncodedSubquery subquery, long stateId) {
-    RequestHeader header =
-        RequestHeader.encodeHeader(
-                transport.getLocalName(),
-                new Selection(List.of(), null, LOOKUP_ROW_LIMIT, /* isProbe= */ true),
-                Deadline.afterMillis(LOOKUP_TIMEOUT_MILLIS))
-            .withPriority(Priority.URGENT);
-    EventLoop eventLoop = transport.getEventLoop();
-    if (eventLoop.isShuttingDown()) {
-      return null;
-    }
-    CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    eventLoop.execute(
-        () -> {
-          Runnable cancellation =
-              router.sendTargets(
-                  header,
-                  List.of(Target.ofSubquery(peer, subquery, null)),
-                  0,
-                  (_, encodedResult) -> reply.complete(encodedResult));
-          var _ = reply.thenRunAsync(cancellation, eventLoop);
-        });
     SubqueryResult result =
-        Results.decodeOrFail(
-            reply
-                .completeOnTimeout(
-                    Results.encodeFailure(UnreachedReason.TIMEOUT),
-                    LOOKUP_TIMEOUT_MILLIS,
-                    TimeUnit.MILLISECONDS)
-                .join());
+        new MemberReader(transport, router)
+            .readRows(
+                Target.ofSubquery(peer, subquery, null), LOOKUP_ROW_LIMIT, LOOKUP_TIMEOUT_MILLIS);
     return result.failure() == null && result.stateId() == stateId ? result.rows() : null;
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.RecordSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,9 @@ final class RecordReads {
 
   private static final int MIN_ROW_LIMIT = 256;
 
+  /** A fetch of a record has about this many rows. */
+  private static final int ROWS_PER_RECORD = 2;
+
   /** Larger replies are not decoded, and count as too many rows. */
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
@@ -84,7 +88,7 @@ final class RecordReads {
     /** For each fetch, null if the member has no summary. */
     final @Nullable FetchScreen[] screens;
 
-    final @Nullable RecordSet[] recordSets;
+    final @Nullable RecordSource[] recordSets;
     final List<Miss> misses = new ArrayList<>(0);
     int missingCount;
 
@@ -102,12 +106,12 @@ final class RecordReads {
       this.fetches = fetches;
       this.state = state;
       this.stateId = Objects.requireNonNull(member.findStateId());
-      this.recordSets = new RecordSet[fetches.size()];
+      this.recordSets = new RecordSource[fetches.size()];
       this.screens = new FetchScreen[fetches.size()];
       this.missingCount = fetches.size();
     }
 
-    void setRecords(int fetchIndex, RecordSet records) {
+    void setRecords(int fetchIndex, RecordSource records) {
       recordSets[fetchIndex] = records;
       missingCount--;
     }
@@ -155,22 +159,30 @@ final class RecordReads {
   private final Dispatch dispatch;
   private final MemberReads members;
   private final RecordCache cache;
+  private final TableCopier copier;
   private final ResultCollector collector;
   private final List<Read> incompleteReads = new ArrayList<>();
   private final List<BoundedRead> boundedReads = new ArrayList<>();
   private final List<Fetch> fetchesToSend = new ArrayList<>();
   private final KeyEncoder keyEncoder = new KeyEncoder();
   private final @Nullable PageBound pageBound;
+  private final int maxRowLimit;
   private int rowLimit;
   private long replyBytes;
 
   /** The running fetches that other queries can wait for. */
   private int sharedFetchCount;
 
-  RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache) {
+  RecordReads(Dispatch dispatch, MemberReads members, RecordCache cache, TableCopier copier) {
     this.dispatch = dispatch;
     this.members = members;
     this.cache = cache;
+    this.copier = copier;
+    Selection selection = dispatch.selection();
+    this.maxRowLimit =
+        selection.page() == null && selection.count() == null
+            ? MAX_ROW_LIMIT
+            : MAX_PARTIAL_ROW_LIMIT;
     this.pageBound = PageBound.createBound(dispatch.selection());
     this.collector = dispatch.collector();
   }
@@ -188,7 +200,8 @@ final class RecordReads {
       return false;
     }
     Read read = new Read(member, plan, fetches, state);
-    SubqueryResult.Cutoff cutoff = screenFetches(read);
+    findCopiedRecords(read);
+    SubqueryResult.Cutoff cutoff = read.missingCount == 0 ? null : screenFetches(read);
     if (cutoff != null && read.missingCount > 0) {
       boundedReads.add(new BoundedRead(read, cutoff));
       return true;
@@ -209,6 +222,10 @@ final class RecordReads {
     boolean isBounded = pageBound != null;
     Object firstValue = null;
     for (int index = 0; index < read.fetches.size(); index++) {
+      if (read.recordSets[index] != null) {
+        isBounded = false;
+        continue;
+      }
       FetchScreen screen =
           new FetchScreen(dispatch.screen(), summary, read.plan, read.fetches.get(index));
       read.screens[index] = screen;
@@ -275,7 +292,7 @@ final class RecordReads {
       Miss miss, Function<FetchScreen, List<FilterDefinition>> missingFilters) {
     Manifest manifest = miss.read.member.manifest();
     FetchScreen screen = miss.read.screens[miss.fetchIndex];
-    if (manifest != null && screen != null) {
+    if (manifest != null && screen != null && copier.isUncopied(manifest.member())) {
       dispatch.summaries().recordAvoidableRequest(manifest, missingFilters.apply(screen));
     }
   }
@@ -299,15 +316,13 @@ final class RecordReads {
     if (pageBound != null) {
       readBoundedMembers(pageBound, subqueryListener);
     }
-    Selection selection = dispatch.selection();
     rowLimit =
         Math.clamp(
-            TOTAL_ROW_LIMIT / Math.max(1, incompleteReads.size()),
-            MIN_ROW_LIMIT,
-            selection.page() == null && selection.count() == null
-                ? MAX_ROW_LIMIT
-                : MAX_PARTIAL_ROW_LIMIT);
+            TOTAL_ROW_LIMIT / Math.max(1, incompleteReads.size()), MIN_ROW_LIMIT, maxRowLimit);
     for (Read read : incompleteReads) {
+      for (Miss miss : read.misses) {
+        copier.recordFetch(read.member, read.state, read.fetches.get(miss.fetchIndex));
+      }
       if (read.exceededRowLimit >= rowLimit) {
         subqueryListener.accept(read.member);
         continue;
@@ -377,6 +392,18 @@ final class RecordReads {
     return summary != null && summary.hasRepeatableResults()
         ? cache.findState(member.getPeer(), summary.getId(), 0)
         : null;
+  }
+
+  private void findCopiedRecords(Read read) {
+    for (int index = 0; index < read.fetches.size(); index++) {
+      RecordSource records =
+          cache.findCopiedRecords(
+              read.state, read.fetches.get(index), maxRowLimit / ROWS_PER_RECORD);
+      if (records != null) {
+        copier.recordLookup(read.member.getPeer());
+        read.setRecords(index, records);
+      }
+    }
   }
 
   /** Looks up the records that {@code read} lacks, and adds a miss for each that is not cached. */

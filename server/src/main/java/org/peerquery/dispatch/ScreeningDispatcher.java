@@ -27,6 +27,7 @@ record ScreeningDispatcher(
     TargetRouter router,
     SummaryStore summaries,
     RecordCache records,
+    TableCopier copier,
     SummaryChecker checker,
     DispatchCounters counters,
     Predicate<String> isOutdatedMember,
@@ -39,6 +40,7 @@ record ScreeningDispatcher(
       TargetRouter router,
       SummaryStore summaries,
       RecordCache records,
+      TableCopier copier,
       DispatchCounters counters,
       Predicate<String> isOutdatedMember) {
     this(
@@ -46,6 +48,7 @@ record ScreeningDispatcher(
         router,
         summaries,
         records,
+        copier,
         new SummaryChecker(eventLoop, router),
         counters,
         isOutdatedMember,
@@ -67,6 +70,7 @@ record ScreeningDispatcher(
         router,
         summaries,
         records,
+        copier,
         checker,
         counters,
         isOutdatedMember,
@@ -81,6 +85,7 @@ record ScreeningDispatcher(
         router,
         summaries,
         records,
+        copier,
         checker,
         counters,
         isOutdatedMember,
@@ -129,7 +134,7 @@ record ScreeningDispatcher(
             collector,
             counters);
     counters.planned.add(subqueries.size());
-    MemberReads reads = new MemberReads(dispatch, checker, records);
+    MemberReads reads = new MemberReads(dispatch, checker, records, copier);
     try {
       for (int index = 0;
           index < subqueries.size() && !deadline.isExpired() && !collector.isFinished();

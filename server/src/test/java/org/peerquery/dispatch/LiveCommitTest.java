@@ -1,5 +1,9 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.record.MemberCopy;
+import org.peerquery.record.RecordSource;
+import org.peerquery.record.TableCopy;
+import org.peerquery.record.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.findSummary;
@@ -125,6 +129,7 @@ class LiveCommitTest {
                   subquery -> readRows(subquery, Subqueries.selectAll()));
           RecordStore previous = store;
           store = new RecordStore(SEGMENT_BYTES, cachedBytes);
+          previous.passCopy(store, change.changesByTable().keySet());
           compareResults(subqueries.get(random.nextInt(subqueries.size())));
           previous.moveEntries(store, impact);
         } else if (summary.getId() != next.getId()) {
@@ -155,20 +160,19 @@ class LiveCommitTest {
       Selection selection = Subqueries.selectDomain(0, domain);
       List<RecordFetch> fetches =
           Objects.requireNonNull(plan.listFetches(selection.filters(), (_, _, _) -> false));
-      List<Row> rows =
-          Objects.requireNonNull(
-                  RecordEvaluation.evaluateRecords(
-                      plan,
-                      fetches,
-                      fetches.stream().map(this::getRecords).toList(),
-                      selection,
-                      null,
-                      Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS)))
-              .rows();
       List<Row> expected =
           Subsumption.removeSubsumed(
               allRows.stream().filter(row -> domain.contains(row.get(0))).toList());
-      assertThat(Subsumption.removeSubsumed(rows)).hasSameElementsAs(expected);
+      for (List<? extends RecordSource> records :
+          List.of(
+              fetches.stream().map(this::getRecords).toList(),
+              fetches.stream().map(this::getCopiedRecords).toList())) {
+        Deadline deadline = Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS);
+        var result =
+            RecordEvaluation.evaluateRecords(plan, fetches, records, selection, null, deadline);
+        assertThat(Subsumption.removeSubsumed(Objects.requireNonNull(result).rows()))
+            .hasSameElementsAs(expected);
+      }
       assertThat(Subsumption.removeSubsumed(readRows(subquery.subquery(), selection)))
           .hasSameElementsAs(expected);
     }
@@ -188,6 +192,17 @@ class LiveCommitTest {
     records = request.readRecords(rows);
     store.putOutcome(key, new FetchOutcome(records, 0));
     return records;
+  }
+
+  private RecordSource getCopiedRecords(RecordFetch fetch) {
+    MemberCopy copy = store.getCopy();
+    for (TableScan scan : copy.listMissingTables(fetch)) {
+      List<Row> rows = readRows(scan.encodeSubquery(), Subqueries.selectAll());
+      copy = copy.withTable(fetch, scan.readCopy(rows));
+    }
+    copy.buildIndexes(fetch);
+    assertThat(store.setCopy(copy)).isTrue();
+    return Objects.requireNonNull(copy.findRecords(fetch, TableCopy.MAX_ROW_COUNT));
   }
 
   private List<Row> readRows(EncodedSubquery subquery, Selection selection) {

@@ -1,5 +1,7 @@
 package org.peerquery.dispatch;
 
+import java.util.function.BooleanSupplier;
+import org.peerquery.record.TableCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -261,10 +263,7 @@ class RecordReadsTest {
 
   @Test
   void memberWithTooManyRecordsGetsItsSubqueryAndNoSecondFetch() throws Exception {
-    SqliteFixture.executeSql(
-        directory,
-        "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)"
-            + " INSERT INTO person SELECT 'Bach ' || i FROM n");
+    insertNames(5_000);
     Dispatcher dispatcher = pinSnapshot(1, exportSnapshot());
     Selection selection =
         new Selection(
@@ -280,6 +279,44 @@ class RecordReadsTest {
       assertThat(names.getAssemblyCount()).isEqualTo(count);
       assertThat(taskCount).hasValue(1 + count);
     }
+  }
+
+  @Test
+  void copiedTableServesNewValuesUntilTheNextPublish() throws Exception {
+    insertNames(2_000);
+    Snapshot first = exportSummarizedSnapshot();
+    Dispatcher earlier = pinSnapshot(1, first);
+    DispatchCounters counters = ((ScreeningDispatcher) earlier).counters();
+    searchNamesUntil(earlier, first, () -> counters.copyLookups.sum() > 0);
+    long fetchCount = counters.fetches.sum();
+
+    assertThat(findName(earlier, "Kant")).isEqualTo(createResult(first, "Kant"));
+    assertThat(counters.fetches.sum()).isEqualTo(fetchCount);
+
+    SqliteFixture.executeSql(directory, "DELETE FROM person WHERE name = 'Kant'");
+    Snapshot next = exportSummarizedSnapshot();
+    Dispatcher later = pinSnapshot(2, next);
+    assertThat(((ScreeningDispatcher) later).records().getByteCount()).isZero();
+    assertThat(findName(later, "Kant")).isEqualTo(createResult(next));
+    long lookupCount = counters.copyLookups.sum();
+    searchNamesUntil(later, next, () -> counters.copyLookups.sum() > lookupCount);
+    assertThat(findName(later, "Kant")).isEqualTo(createResult(next));
+    assertThat(findName(earlier, "Kant")).isEqualTo(createResult(first, "Kant"));
+  }
+
+  @Test
+  void scansOfALargeTableCostLessThanItsFetches() throws Exception {
+    insertNames(TableCopy.MAX_ROW_COUNT + 1);
+    Snapshot large = exportSummarizedSnapshot();
+    Dispatcher dispatcher = pinSnapshot(1, large);
+    DispatchCounters counters = ((ScreeningDispatcher) dispatcher).counters();
+
+    searchNamesUntil(
+        dispatcher, large, () -> counters.fetches.sum() >= 1_000 && counters.scannedRows.sum() > 0);
+
+    assertThat(counters.copyLookups.sum()).isZero();
+    assertThat(counters.scannedRows.sum())
+        .isLessThan(TableCopier.FETCH_COST * counters.fetches.sum());
   }
 
   @Test
@@ -323,7 +360,7 @@ class RecordReadsTest {
             CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
             CREATE TABLE letter (
               sender_id INTEGER REFERENCES person, title TEXT, place TEXT, kind TEXT, note TEXT);
-            WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
+            WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 70000)
             INSERT INTO person SELECT 'Bach ' || i, i FROM n;
             INSERT INTO letter (sender_id) VALUES (1);
             """,
@@ -352,6 +389,35 @@ class RecordReadsTest {
           .isEqualTo(createResult(exported, "Bach " + senderId));
     }
     assertThat(names.getAssemblyCount()).isZero();
+  }
+
+  private void insertNames(int count) throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        """
+        WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+        INSERT INTO person SELECT 'Bach ' || i FROM n"""
+            .formatted(count));
+  }
+
+  /** Searches for each of the first 2,000 names of {@link #insertNames} in turn. */
+  private void searchNamesUntil(Dispatcher dispatcher, Snapshot source, BooleanSupplier condition) {
+    AtomicInteger searchCount = new AtomicInteger();
+    waitUntil(
+        "the searches for names have had their effect",
+        () -> {
+          for (int count = 0; count < 20; count++) {
+            String name = "Bach " + (1 + searchCount.getAndIncrement() % 2_000);
+            assertThat(findName(dispatcher, name)).isEqualTo(createResult(source, name));
+          }
+          return condition.getAsBoolean();
+        });
+  }
+
+  private Snapshot exportSummarizedSnapshot() throws Exception {
+    Snapshot exported = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+    network.addSnapshot(OWNER_INDEX, OWNER, exported.getId(), exported);
+    return exported;
   }
 
   private Snapshot exportSnapshot() throws Exception {

@@ -159,6 +159,8 @@ public final class TestNetwork implements AutoCloseable {
         router,
         new SummaryStore(transport, router, records, summaryBudget, null, counters),
         records,
+        new TableCopier(
+            new MemberReader(transport, router), new StaticAddressBook(), records, counters),
         counters,
         _ -> false);
   }

@@ -1,5 +1,10 @@
 package org.peerquery.conformance;
 
+import java.util.Objects;
+import org.peerquery.record.MemberCopy;
+import org.peerquery.record.RecordSource;
+import org.peerquery.record.TableCopy;
+import org.peerquery.record.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -116,6 +121,7 @@ final class LocalDispatcher implements Dispatcher {
       return null;
     }
     List<RecordSet> recordSets = new ArrayList<>();
+    List<RecordSource> copiedRecords = new ArrayList<>();
     for (RecordFetch fetch : fetches) {
       RecordStore store =
           recordStores.computeIfAbsent(
@@ -142,8 +148,43 @@ final class LocalDispatcher implements Dispatcher {
         records = store.findOutcome(fetch.createKey(new KeyEncoder())).records();
       }
       recordSets.add(records);
+      copiedRecords.add(
+          Objects.requireNonNullElse(
+              findCopiedRecords(subquery.peer(), store, fetch, deadline), records));
     }
-    return RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, bound, deadline);
+    SubqueryResult result =
+        RecordEvaluation.evaluateRecords(plan, fetches, recordSets, selection, bound, deadline);
+    Selection rows = new Selection(selection.filters(), null, Integer.MAX_VALUE / 2);
+    SubqueryResult fromFetches =
+        RecordEvaluation.evaluateRecords(plan, fetches, recordSets, rows, null, deadline);
+    SubqueryResult fromCopies =
+        RecordEvaluation.evaluateRecords(plan, fetches, copiedRecords, rows, null, deadline);
+    if (fromFetches != null && fromCopies != null) {
+      assertSameRows(subquery, rows, fromCopies, fromFetches);
+    }
+    return result;
+  }
+
+  /** Returns null if a table is too large, or if no index serves {@code fetch}. */
+  private RecordSource findCopiedRecords(
+      String peer, RecordStore store, RecordFetch fetch, Deadline deadline) {
+    MemberCopy copy = store.getCopy();
+    for (TableScan scan : copy.listMissingTables(fetch)) {
+      SubqueryResult scanned =
+          evaluateSubquery(
+              peer,
+              peer,
+              scan.encodeSubquery(),
+              new Selection(List.of(), null, TableCopy.MAX_ROW_COUNT, true),
+              deadline);
+      if (scanned.failure() != null) {
+        return null;
+      }
+      copy = copy.withTable(fetch, scan.readCopy(scanned.rows()));
+    }
+    copy.buildIndexes(fetch);
+    store.setCopy(copy);
+    return copy.findRecords(fetch, MAX_FETCHED_ROW_COUNT);
   }
 
   /**

@@ -10,7 +10,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
-import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordSource;
 import org.peerquery.record.SortRange;
 import org.peerquery.storage.scheduler.WorkBudget;
 
@@ -32,11 +32,11 @@ public final class RecordEvaluation {
   public static @Nullable SubqueryResult evaluateRecords(
       RecordPlan plan,
       List<RecordFetch> fetches,
-      List<RecordSet> recordSets,
+      List<? extends RecordSource> recordSets,
       Selection selection,
       @Nullable PageBound bound,
       Deadline deadline) {
-    if (recordSets.stream().allMatch(RecordSet::isEmpty)) {
+    if (recordSets.stream().allMatch(RecordSource::isEmpty)) {
       return SubqueryResult.EMPTY;
     }
     SortRange range = bound == null ? null : bound.createRange();

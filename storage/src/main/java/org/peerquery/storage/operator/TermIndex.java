@@ -47,8 +47,8 @@ final class TermIndex {
       tuples[index] = entries.get(index).tuple;
       DatePeriod period =
           values[index] instanceof String text ? DatePeriod.parsePeriod(text) : null;
-      firstDays[index] = period == null ? 0 : toDay(period.first());
-      lastDays[index] = period == null ? Integer.MIN_VALUE : toDay(period.last());
+      firstDays[index] = period == null ? 0 : period.getFirstEpochDay();
+      lastDays[index] = period == null ? Integer.MIN_VALUE : period.getLastEpochDay();
     }
   }
 
@@ -81,8 +81,8 @@ final class TermIndex {
   /** Returns those of {@code candidates} whose value is in {@code domain}. */
   BitSet findTuples(Domain domain, BitSet candidates, WorkBudget budget) {
     DatePeriod period = domain.findRequiredPeriod();
-    int first = period == null ? Integer.MIN_VALUE : toDay(period.first());
-    int last = period == null ? Integer.MAX_VALUE : toDay(period.last());
+    int first = period == null ? Integer.MIN_VALUE : period.getFirstEpochDay();
+    int last = period == null ? Integer.MAX_VALUE : period.getLastEpochDay();
     List<TextPattern> patterns = new ArrayList<>(domain.patterns());
     if (period != null) {
       patterns.remove(new PeriodPattern(period, /* negated= */ false));
@@ -119,11 +119,6 @@ final class TermIndex {
       }
     }
     return Arrays.copyOf(sorted, count);
-  }
-
-  /** An open bound exceeds the range of an int. */
-  private static int toDay(LocalDate date) {
-    return Math.clamp(date.toEpochDay(), Integer.MIN_VALUE + 1, Integer.MAX_VALUE);
   }
 
   /** Counts the values below {@code bound}, and with {@code includesBound} the equal ones too. */

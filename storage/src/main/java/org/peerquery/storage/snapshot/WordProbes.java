@@ -48,10 +48,7 @@ public final class WordProbes {
       planner.addWord(word);
     }
     for (LikePattern pattern : domain.listRequiredLikes()) {
-      List<String> literals = pattern.listLiterals();
-      for (int index = 0; index < literals.size(); index++) {
-        planner.addLiteral(literals.get(index), index == 0, index == literals.size() - 1);
-      }
+      pattern.listWordParts().forEach(planner::addPart);
     }
     return planner.createProbe(column);
   }
@@ -73,23 +70,15 @@ public final class WordProbes {
             kind == Probe.Kind.WORD_PART ? "instr(word, ?3)" : NEAR_CONDITION);
   }
 
-  private void addLiteral(String literal, boolean startsText, boolean endsText) {
-    String spelling = Words.spellText(literal).getFirst();
-    List<String> words = Words.splitWords(spelling);
-    for (int index = 0; index < words.size(); index++) {
-      String word = words.get(index);
-      boolean isStartKnown = startsText || index > 0 || Words.isBoundary(spelling, 0);
-      boolean isEndKnown =
-          endsText || index < words.size() - 1 || Words.isBoundary(spelling, spelling.length() - 1);
-      if (!(isStartKnown && isEndKnown)
-          && word.getBytes(StandardCharsets.UTF_8).length < MIN_PART_BYTES) {
-        continue;
-      }
-      if (isStartKnown) {
-        addWord(new WordPattern.Word(List.of(word), !isEndKnown));
-      } else if (word.length() > longestPart.length()) {
-        longestPart = word;
-      }
+  private void addPart(LikePattern.WordPart part) {
+    if (!(part.startsWord() && part.endsWord())
+        && part.spelling().getBytes(StandardCharsets.UTF_8).length < MIN_PART_BYTES) {
+      return;
+    }
+    if (part.startsWord()) {
+      addWord(part.toWord());
+    } else if (part.spelling().length() > longestPart.length()) {
+      longestPart = part.spelling();
     }
   }
 

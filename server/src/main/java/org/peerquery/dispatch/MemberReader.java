@@ -1,0 +1,51 @@
+package org.peerquery.dispatch;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.record.ChangeImpact;
+import org.peerquery.record.RecordStore;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.StateChange;
+import org.peerquery.transport.NettyTransport;
+
+/** Reads a member's rows for the coordinator's cache, outside any query. Thread-safe. */
+record MemberReader(NettyTransport transport, TargetRouter router) {
+  /** Blocks. A result with more than {@code rowLimit} rows fails, and has none. */
+  SubqueryResult readRows(Target target, int rowLimit, long timeoutMillis) {
+    RequestHeader header =
+        RequestHeader.encodeHeader(
+                transport.getLocalName(),
+                new Selection(List.of(), null, rowLimit, /* isProbe= */ true),
+                Deadline.afterMillis(timeoutMillis))
+            .withPriority(target.snapshotOwner().isEmpty() ? Priority.URGENT : Priority.IMMEDIATE);
+    EventLoop eventLoop = transport.getEventLoop();
+    if (eventLoop.isShuttingDown()) {
+      return SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE);
+    }
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    eventLoop.execute(
+        () -> {
+          Runnable cancellation =
+              router.sendTargets(
+                  header, List.of(target), 0, (_, encodedResult) -> reply.complete(encodedResult));
+          var _ = reply.thenRunAsync(cancellation, eventLoop);
+        });
+    return Results.decodeOrFail(
+        reply
+            .completeOnTimeout(
+                Results.encodeFailure(UnreachedReason.TIMEOUT),
+                timeoutMillis,
+                TimeUnit.MILLISECONDS)
+            .join());
+  }
+}
