@@ -1,7 +1,7 @@
 package org.peerquery.record;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,15 +12,9 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Atom;
-import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.logic.Goal;
-import org.peerquery.logic.GoalCodec;
-import org.peerquery.logic.Output;
-import org.peerquery.logic.Subquery;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;

@@ -1,12 +1,12 @@
 package org.peerquery.record;
 
-import org.peerquery.model.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.model.Row;
 
 /**
  * A sequence of equijoins that leads from a record's anchor row to rows of {@code tableIndex}.

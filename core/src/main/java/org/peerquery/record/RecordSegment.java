@@ -1,7 +1,5 @@
 package org.peerquery.record;
 
-import java.util.concurrent.locks.StampedLock;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -11,7 +9,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexedSet;
 import org.peerquery.wire.Messages;
 

@@ -1,16 +1,15 @@
 package org.peerquery.record;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cached fetch outcomes of one state of one member. New ones go to the newest {@link
  * RecordSegment}. Eviction drops the oldest segment, and gives its used entries a second chance. It
- * spares the {@link MemberCopy}.
- * Thread-safe. Only writers take its monitor.
+ * spares the {@link MemberCopy}. Thread-safe. Only writers take its monitor.
  */
 public final class RecordStore {
   /** The entries whose records a change has left valid, and the others. */

@@ -65,7 +65,8 @@ public final class TableScan {
   /** Requires all rows of the result. Throws {@code MALFORMED_MESSAGE} for those of another. */
   public TableCopy readCopy(List<Row> resultRows) {
     if (resultRows.size() > TableCopy.MAX_ROW_COUNT) {
-      throw Messages.createError("a scan has %d rows, above its limit".formatted(resultRows.size()));
+      throw Messages.createError(
+          "a scan has %d rows, above its limit".formatted(resultRows.size()));
     }
     int[] listed = BitSets.listIndexes(columns);
     List<Row> rows = new ArrayList<>(resultRows.size());

@@ -82,6 +82,12 @@ public final class Dispatchers {
         new TableCopier(new MemberReader(transport, router), addressBook, records, counters);
     addressBook.addChangeListener(copier::updateMembers);
     return new ScreeningDispatcher(
-        transport.getEventLoop(), router, summaries, records, copier, counters, addressBook::isOutdated);
+        transport.getEventLoop(),
+        router,
+        summaries,
+        records,
+        copier,
+        counters,
+        addressBook::isOutdated);
   }
 }

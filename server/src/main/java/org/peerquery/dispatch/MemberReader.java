@@ -4,18 +4,11 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
-import org.peerquery.record.ChangeImpact;
-import org.peerquery.record.RecordStore;
-import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.StateChange;
 import org.peerquery.transport.NettyTransport;
 
 /** Reads a member's rows for the coordinator's cache, outside any query. Thread-safe. */

@@ -1,7 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.MemberCopy;
-import org.peerquery.record.RecordSource;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,9 +24,11 @@ import org.peerquery.record.FetchKey;
 import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.FetchedRecordsCodec;
 import org.peerquery.record.KeyEncoder;
+import org.peerquery.record.MemberCopy;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordSource;
 import org.peerquery.record.RecordStore;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;

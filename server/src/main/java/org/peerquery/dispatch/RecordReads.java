@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.RecordSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +30,7 @@ import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordSource;
 import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.summary.DataSummary;

@@ -57,6 +57,10 @@ final class TableCopier {
     }
   }
 
+  /** Turning it off shows what members of any size can expect. */
+  private volatile boolean isEnabled =
+      Boolean.parseBoolean(System.getProperty("peerquery.copyTables", "true"));
+
   private final MemberReader reader;
   private final AddressBook addressBook;
   private final RecordCache cache;
@@ -72,13 +76,17 @@ final class TableCopier {
     this.counters = counters;
   }
 
+  void setEnabled(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
   void updateMembers() {
     demands.keySet().removeIf(peer -> addressBook.findMember(peer) == null);
   }
 
   /** Returns whether {@code peer} will go on getting fetches, so that filters can repay. */
   boolean isUncopied(String peer) {
-    return getDemand(peer).isUncopied;
+    return !isEnabled || getDemand(peer).isUncopied;
   }
 
   /** Counts a fetch that the copy of {@code peer} has answered. */
@@ -100,7 +108,7 @@ final class TableCopier {
       return;
     }
     long credit = demand.credit.addAndGet(FETCH_COST);
-    if (demand.isCopying.get()) {
+    if (!isEnabled || demand.isCopying.get()) {
       return;
     }
     MemberCopy copy = state.getStore().getCopy();

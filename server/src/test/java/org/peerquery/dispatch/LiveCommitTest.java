@@ -1,9 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.record.MemberCopy;
-import org.peerquery.record.RecordSource;
-import org.peerquery.record.TableCopy;
-import org.peerquery.record.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.findSummary;
@@ -33,12 +29,16 @@ import org.peerquery.record.ChangeImpact;
 import org.peerquery.record.FetchKey;
 import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.KeyEncoder;
+import org.peerquery.record.MemberCopy;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordSource;
 import org.peerquery.record.RecordStore;
+import org.peerquery.record.TableCopy;
+import org.peerquery.record.TableScan;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;

@@ -1,7 +1,5 @@
 package org.peerquery.dispatch;
 
-import java.util.function.BooleanSupplier;
-import org.peerquery.record.TableCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -15,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +32,7 @@ import org.peerquery.model.MirrorSet;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.RecordProto.SharedRecords;
+import org.peerquery.record.TableCopy;
 import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;

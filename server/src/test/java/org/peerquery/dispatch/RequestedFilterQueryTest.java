@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,7 @@ class RequestedFilterQueryTest {
   void filtersSaveRequestsAndChangeNoAnswer() throws Exception {
     MappingGraph graph = startMembers();
     Dispatcher dispatcher = startPeer("coordinator", directory.resolve("filters"));
+    ((ScreeningDispatcher) dispatcher).copier().setEnabled(false);
     DispatchCounters counters = ((ScreeningDispatcher) dispatcher).counters();
     QueryExecutor executor = new QueryExecutor(dispatcher);
     QueryExecutor reference = new QueryExecutor(createUnscreenedDispatcher());
@@ -144,6 +146,28 @@ class RequestedFilterQueryTest {
           long newCount = counters.fetches.sum() - fetchCount;
           return newCount > 0 && newCount <= MEMBER_COUNT * 3 / 8;
         });
+  }
+
+  @Test
+  void copiedTablesChangeNoAnswer() throws Exception {
+    MappingGraph graph = startMembers();
+    Dispatcher dispatcher = startPeer("coordinator", null);
+    LongAdder lookups = ((ScreeningDispatcher) dispatcher).counters().copyLookups;
+    QueryExecutor executor = new QueryExecutor(dispatcher);
+    QueryExecutor reference = new QueryExecutor(createUnscreenedDispatcher());
+
+    for (int round = 0; round < 2; round++) {
+      NetworkView view = NetworkView.createView(graph, new Manifests(dataVersion, manifests));
+      for (long endCount = lookups.sum() + 3_000; lookups.sum() < endCount; ) {
+        String sql = createQuery();
+        assertThat(runQuery(executor, view, graph, sql))
+            .as(sql)
+            .isEqualTo(runQuery(reference, view, graph, sql));
+      }
+      for (int index = round; index < MEMBER_COUNT; index += 5) {
+        publishMember(index);
+      }
+    }
   }
 
   private String createQuery() {

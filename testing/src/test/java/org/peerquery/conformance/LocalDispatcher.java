@@ -1,10 +1,5 @@
 package org.peerquery.conformance;
 
-import java.util.Objects;
-import org.peerquery.record.MemberCopy;
-import org.peerquery.record.RecordSource;
-import org.peerquery.record.TableCopy;
-import org.peerquery.record.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,12 +30,16 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.KeyEncoder;
+import org.peerquery.record.MemberCopy;
 import org.peerquery.record.RecordBody;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
+import org.peerquery.record.RecordSource;
 import org.peerquery.record.RecordStore;
+import org.peerquery.record.TableCopy;
+import org.peerquery.record.TableScan;
 import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;

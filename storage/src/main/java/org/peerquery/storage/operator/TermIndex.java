@@ -1,6 +1,5 @@
 package org.peerquery.storage.operator;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

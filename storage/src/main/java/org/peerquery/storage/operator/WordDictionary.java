@@ -1,26 +1,22 @@
 package org.peerquery.storage.operator;
 
-import org.peerquery.logic.WordPostings;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.WordPattern;
-import org.peerquery.logic.Words;
+import org.peerquery.logic.WordPostings;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
  * The texts of one column: either the distinct ones, which are keys for the column's own index, or
- * that of each row with its row id. It finds those of a {@code MATCH} by their {@link WordPostings},
- * and decodes only those. Immutable.
+ * that of each row with its row id. It finds those of a {@code MATCH} by their {@link
+ * WordPostings}, and decodes only those. Immutable.
  */
 final class WordDictionary {
   /** After a longer run of deleted texts, all later texts are spelled again. */
@@ -123,7 +119,7 @@ final class WordDictionary {
    */
   @Nullable List<Object> findKeys(Domain domain, int maxCount, WorkBudget budget) {
     BitSet candidates =
- WordPostings.findTexts(postings, getTextCount(), domain.listRequiredWords());
+        WordPostings.findTexts(postings, getTextCount(), domain.listRequiredWords());
     List<Object> matches = new ArrayList<>();
     for (int index = candidates.nextSetBit(0);
         index >= 0 && matches.size() <= maxCount;

@@ -13,7 +13,6 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.logic.WordPattern;
-import org.peerquery.logic.Words;
 import org.peerquery.storage.connector.Probe;
 
 /** Plans and formats the probes of a {@link WordIndex}. Each finds a superset of the matches. */
