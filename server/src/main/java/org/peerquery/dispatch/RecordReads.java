@@ -402,6 +402,10 @@ final class RecordReads {
       if (records != null) {
         copier.recordLookup(read.member.getPeer());
         read.setRecords(index, records);
+        if (records.isEmpty()) {
+          // A newer summary may have a filter that saves planning this member.
+          dispatch.summaries().recordSubquery(read.member.getPeer());
+        }
       }
     }
   }
