@@ -1,6 +1,7 @@
 package org.peerquery.record;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.AbstractList;
@@ -111,7 +112,8 @@ final class RecordSegment {
         outcomesByEntry = Arrays.copyOf(outcomesByEntry, entryIndex + entryIndex / 2);
         usedEntries = Arrays.copyOf(usedEntries, outcomesByEntry.length);
       }
-      outcomesByEntry[entryIndex] = outcomes.addElement(Messages.wrapBytes(encoded.array()));
+      outcomesByEntry[entryIndex] =
+          outcomes.addElement(UnsafeByteOperations.unsafeWrap(encoded.rewind()));
     } finally {
       lock.unlockWrite(stamp);
     }
