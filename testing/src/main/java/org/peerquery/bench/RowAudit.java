@@ -35,6 +35,7 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
+import org.peerquery.model.SortKey;
 import org.peerquery.reference.ChaseLimits;
 import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.ReferenceEvaluator;
@@ -232,20 +233,25 @@ final class RowAudit {
     List<Row> page = subject.answer().rows();
     boolean mayFollowPage =
         hasFullPage(subject)
-            && (page.isEmpty()
-                || Rows.createComparator(query.orderBy(), row.size()).compare(row, page.getLast())
-                    > 0);
+            && (page.isEmpty() || Rows.createComparator(query).compare(row, page.getLast()) > 0);
     boolean mayPrecedePage =
-        query.offset() > 0
-            && (page.isEmpty()
-                || query.orderBy().stream().anyMatch(key -> row.get(key.column()) == null)
-                || Rows.createComparator(query.orderBy(), 0).compare(row, page.getFirst()) <= 0);
+        query.offset() > 0 && (page.isEmpty() || maySortBefore(query, row, page.getFirst()));
     if (!mayFollowPage && !mayPrecedePage) {
       requiredRowCount.incrementAndGet();
       if (!Rows.findUncovered(List.of(row), page).isEmpty()) {
         addViolation(subject, "missing row", row, member);
       }
     }
+  }
+
+  /** Whether {@code row}, or a row that subsumes it, can sort before {@code first}. */
+  private static boolean maySortBefore(Query query, Row row, Row first) {
+    if (query.orderBy().contains(SortKey.RELEVANCE)) {
+      // Any further cell can raise the score.
+      return row.toList().contains(null) || Rows.createComparator(query).compare(row, first) <= 0;
+    }
+    return query.orderBy().stream().anyMatch(key -> row.get(key.column()) == null)
+        || Rows.createComparator(query.orderBy(), 0).compare(row, first) <= 0;
   }
 
   /** A group without NULL exists in the full answer too, with counts that are no lower. */
@@ -336,6 +342,7 @@ final class RowAudit {
                       when operator == Condition.ComparisonOperator.EQUAL ->
                       text;
                   case Condition.Match match -> match.pattern();
+                  case Condition.Search search -> search.text();
                   case Condition.Like like -> like.pattern().replace('%', '*');
                   default -> null;
                 }));

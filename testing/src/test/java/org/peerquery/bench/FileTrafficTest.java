@@ -72,6 +72,18 @@ class FileTrafficTest {
   }
 
   @Test
+  void auditsPagesInTheOrderOfRelevance() throws IOException {
+    String sql =
+        "SELECT title, year FROM letter WHERE SEARCH(sender, 'Forster') ORDER BY RELEVANCE, 2";
+    assertThat(findViolations(sql + " LIMIT 2", answer -> removeRow(answer, 2))).isEmpty();
+    assertThat(findViolations(sql + " OFFSET 1", answer -> removeRow(answer, 0))).isEmpty();
+    assertThat(findViolations(sql + " LIMIT 2", answer -> removeRow(answer, 1)))
+        .containsExactly("missing row");
+    assertThat(findViolations(sql + " OFFSET 1", answer -> removeRow(answer, 1)))
+        .containsExactly("missing row");
+  }
+
+  @Test
   void auditDetectsRowsThatTheirSourcesAndPathsDoNotDerive() throws IOException {
     List<Consumer<ObjectNode>> violations =
         List.of(
