@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [The cost of planning on a real stream](planning-cost.md)
 - [Plans projected from one wide plan of each asker](shared-plans.md)
 - [The searches of a whole stream](search-stream.md)
+- [Wide plans before the first query](prepared-plans.md)
 
 ## Execution
 

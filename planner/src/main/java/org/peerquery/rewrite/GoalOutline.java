@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Domain;
@@ -22,6 +23,7 @@ import org.peerquery.rewrite.term.ConjunctionBuilder;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.term.Outputs;
 import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * A goal as its <i>core</i>, which decides whether it has a row, and the cell of each column.
@@ -49,6 +51,27 @@ record GoalOutline(Core core, List<Cell> cells) {
   /** One column: its output, with column 0, by the index of each alternative that has one. */
   record Cell(Branch branch, Map<Integer, Output> outputs) {
     static final Cell ALWAYS_NULL = new Cell(Branch.REQUIRED, Map.of());
+
+    /**
+     * Returns the cell that the smallest alternative with an output gives by itself. A goal that
+     * reads more of the branch's tables has further alternatives, but the same source.
+     */
+    Cell getSource() {
+      List<Conjunction> parts = branch.alternatives();
+      return outputs.entrySet().stream()
+          .filter(_ -> parts.size() > 1)
+          .min(
+              Comparator.comparingInt(
+                      (Map.Entry<Integer, Output> entry) ->
+                          parts.get(entry.getKey()).getAtomArray().length)
+                  .thenComparing(Map.Entry::getKey))
+          .map(
+              entry ->
+                  new Cell(
+                      new Branch(List.of(parts.get(entry.getKey())), branch.repeatIndex()),
+                      Map.of(0, entry.getValue())))
+          .orElse(this);
+    }
   }
 
   /** {@code goal} must be minimal. */
@@ -144,10 +167,35 @@ record GoalOutline(Core core, List<Cell> cells) {
             .toArray(Output[]::new));
   }
 
-  /** Returns whether two columns show the same values, for which a wide goal has only one. */
-  boolean repeatsCell() {
-    List<Cell> shown = cells.stream().filter(cell -> !cell.equals(Cell.ALWAYS_NULL)).toList();
-    return Set.copyOf(shown).size() < shown.size();
+  /**
+   * Returns for each cell of {@code narrow}, which has the same core, the index of the cell here
+   * that shows its values. Returns null unless {@code narrow} is such a projection.
+   */
+  @Nullable List<Integer> findColumns(GoalOutline narrow) {
+    List<Integer> columns = narrow.cells.stream().map(cells::indexOf).toList();
+    if (!columns.contains(-1)) {
+      return columns;
+    }
+    List<Cell> sources = cells.stream().map(Cell::getSource).toList();
+    columns =
+        narrow.cells.stream()
+            .map(
+                cell ->
+                    cells.contains(cell) ? cells.indexOf(cell) : sources.indexOf(cell.getSource()))
+            .toList();
+    if (columns.contains(-1)) {
+      return null;
+    }
+    Workspace workspace = new Workspace();
+    Goal expected = workspace.minimizeGoal(narrow.buildGoal());
+    Goal projected =
+        workspace.minimizeGoal(
+            Goals.selectColumns(
+                buildGoal(), columns.stream().mapToInt(Integer::intValue).toArray()));
+    return workspace.containsGoal(expected, projected)
+            && workspace.containsGoal(projected, expected)
+        ? columns
+        : null;
   }
 
   /** Returns the goal with this outline, which need not be minimal. */

@@ -26,6 +26,10 @@ final class MemoBudget {
     this.maxBytes = maxBytes;
   }
 
+  double measureUsedShare(CompiledGraph graph) {
+    return (double) graph.measureMemoBytes() / maxBytes;
+  }
+
   /** Call it after each search, which can have added memos to {@code graph}. */
   void evictMemos(CompiledGraph graph) {
     long excessBytes = graph.measureMemoBytes() - maxBytes;

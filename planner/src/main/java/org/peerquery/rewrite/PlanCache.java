@@ -27,7 +27,6 @@ final class PlanCache {
   /** An outdated plan retains the graph of its version. */
   private static final int MAX_VERSION_LAG = 128;
 
-  private static final Duration IDLE_LIFETIME = Duration.ofMinutes(30);
   private static final long BACKGROUND_TIMEOUT_MILLIS = 30_000;
 
   /** One root goal's entry. Its lock makes concurrent queries wait for one search. */
@@ -66,13 +65,13 @@ final class PlanCache {
 
   private volatile @Nullable Object memoIdentity;
 
-  PlanCache(long maxBytes, Search search) {
+  PlanCache(long maxBytes, Duration idleLifetime, Search search) {
     this.search = search;
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
-            .expireAfterAccess(IDLE_LIFETIME)
+            .expireAfterAccess(idleLifetime)
             .weigher(PlanCache::estimateBytes)
             .build();
   }

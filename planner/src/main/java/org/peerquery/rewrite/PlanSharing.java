@@ -3,7 +3,6 @@ package org.peerquery.rewrite;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
@@ -11,8 +10,10 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.record.RecordBody;
 import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledPeer;
 import org.peerquery.rewrite.search.CpuShare;
 import org.peerquery.rewrite.search.SearchLimit;
 import org.peerquery.rewrite.term.TermSizes;
@@ -25,11 +26,12 @@ import org.peerquery.rewrite.unfold.Workspace;
  */
 final class PlanSharing {
   /** A smaller graph is searched too quickly for sharing to matter. */
-  private static final int MIN_EDGE_COUNT = 256;
+  static final int MIN_EDGE_COUNT = 256;
 
   /** The rewritings for each edge that the search of a core plan may make without a permit. */
   private static final int MAX_UNSCHEDULED_COST = 8;
 
+  private static final long PREPARATION_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_FAMILY_COUNT = 8192;
   private static final long MAX_CONSTANT_BYTES = 4096;
 
@@ -37,6 +39,12 @@ final class PlanSharing {
   private static final Duration PROJECTION_LIFETIME = Duration.ofMinutes(1);
 
   private record Projection(CompiledGraph graph, GoalPlanner.Result result, KeptSearch search) {}
+
+  /** A wide goal, and its column for each slot of a root goal. */
+  private record Match(GoalFamily.WideGoal goal, List<Integer> columns) {}
+
+  /** The first mapping into a member changes what its layout suggests. */
+  private record Asker(String peer, long layoutFingerprint, boolean isUnmapped) {}
 
   private record Cost(int rewritingCount, long cpuNanos) {
     private static final int SAMPLE_COUNT = 64;
@@ -55,6 +63,9 @@ final class PlanSharing {
   private final boolean sharesAlways;
   private final Cache<RootGoal, Projection> projections;
   private final Cache<GoalFamily.Key, GoalFamily> families =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FAMILY_COUNT).build();
+
+  private final Cache<Asker, AskerOutlines> askerOutlines =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FAMILY_COUNT).build();
 
   /** Of the recent direct searches. A lost update is harmless. */
@@ -104,13 +115,13 @@ final class PlanSharing {
     if (parts == null) {
       return plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
     }
-    List<GoalOutline.Cell> cells = parts.outline().cells();
     GoalFamily family = getFamily(root.peer(), parts.outline().core(), graph);
-    if (sharesAlways && family.findWideGoal(cells, wideCache) == null) {
-      recordDirectSearch(family, cells, new Cost(0, 0));
+    Match wide = findMatch(family, parts);
+    if (sharesAlways && wide == null) {
+      recordDirectSearch(family, parts, new Cost(0, 0));
       widePlans.runSearches(deadline.getRemainingMillis() / 4);
+      wide = findMatch(family, parts);
     }
-    GoalFamily.WideGoal wide = family.findWideGoal(cells, wideCache);
     Projection projection =
         wide == null ? null : projectPlan(parts, family, wide, graph, deadline, searches);
     if (projection != null) {
@@ -122,15 +133,15 @@ final class PlanSharing {
       return projection.result();
     }
     return wide == null
-        ? searchDirectly(root, family, cells, graph, deadline, searches)
+        ? searchDirectly(root, family, parts, graph, deadline, searches)
         : plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
   }
 
-  /** Records the search in {@code family}, which has no wide plan with {@code cells}. */
+  /** Records the search in {@code family}, which has no wide plan for {@code parts}. */
   private GoalPlanner.Result searchDirectly(
       RootGoal root,
       GoalFamily family,
-      List<GoalOutline.Cell> cells,
+      RootParts parts,
       CompiledGraph graph,
       Deadline deadline,
       SearchScheduler searches) {
@@ -140,13 +151,13 @@ final class PlanSharing {
       if (result.timedOut() || result.isShareable()) {
         Cost cost = new Cost(result.plan().statistics().rewritingCount(), cpu.measureCpuNanos());
         meanCost = meanCost.addSample(cost);
-        recordDirectSearch(family, cells, cost);
+        recordDirectSearch(family, parts, cost);
       }
       return result;
     } catch (PeerQueryException e) {
       // Wide plans are the way out of an overload, so they must not wait for searches to succeed.
       if (e.getCode() == ErrorCode.OVERLOADED) {
-        recordDirectSearch(family, cells, meanCost);
+        recordDirectSearch(family, parts, meanCost);
       }
       throw e;
     } finally {
@@ -154,28 +165,94 @@ final class PlanSharing {
     }
   }
 
-  private GoalFamily getFamily(String peer, GoalOutline.Core core, CompiledGraph graph) {
-    return families.get(
-        new GoalFamily.Key(peer, graph.getPeer(graph.getPeerIndex(peer)).getLayout(), core),
-        key -> new GoalFamily(key, sharesAlways ? 0 : graph.getEdges().size()));
+  /** See {@link Planner#prepareAsker}. Without {@code addsPlans}, it only repairs. */
+  void prepareAsker(CompiledGraph graph, String peer, boolean addsPlans) {
+    for (GoalOutline.Core core : getOutlines(peer, graph).outlines().keySet()) {
+      GoalFamily family = getFamily(peer, core, graph);
+      boolean isNew = family.findWideGoal(wideCache) == null && addsPlans && family.requestGuess();
+      if (isNew) {
+        widePlans.searchWideGoal(family);
+      }
+      KeptSearch search = widePlans.repairPlan(family);
+      GoalFamily.WideGoal wide = family.getWideGoal();
+      if (isNew && search != null && wide != null) {
+        prepareFilters(wide, search);
+      }
+    }
   }
 
-  private void recordDirectSearch(GoalFamily family, List<GoalOutline.Cell> cells, Cost cost) {
-    if (family.recordDirectSearch(cells, cost.rewritingCount(), cost.cpuNanos())) {
+  /**
+   * Plans the queries that filter one indexed column of {@code wide}. That caches their core plans,
+   * and fills the memos of the last step at each member.
+   */
+  private void prepareFilters(GoalFamily.WideGoal wide, KeptSearch search) {
+    CompiledGraph graph = search.getTrace().getGraph();
+    List<RootGoal> roots = AskerOutlines.listFilteredGoals(wide.root(), graph);
+    for (int index = 0; index < roots.size(); index++) {
+      Deadline deadline = Deadline.afterMillis(PREPARATION_TIMEOUT_MILLIS);
+      RootParts parts = splitRoot(roots.get(index), graph, deadline);
+      Match match = parts == null ? null : matchGoal(wide, parts);
+      Projection projection =
+          parts == null || match == null
+              ? null
+              : projectSearch(parts, match, search, graph, deadline, SearchScheduler.IMMEDIATE);
+      List<PeerSubquery> subqueries =
+          projection == null ? List.of() : projection.result().plan().subqueries();
+      for (int member = index; member < subqueries.size(); member += roots.size()) {
+        var _ = RecordBody.findRecordPlan(subqueries.get(member));
+      }
+    }
+  }
+
+  private AskerOutlines getOutlines(String peer, CompiledGraph graph) {
+    int peerIndex = graph.getPeerIndex(peer);
+    CompiledPeer compiled = graph.getPeer(peerIndex);
+    return askerOutlines.get(
+        new Asker(
+            peer, compiled.getLayoutFingerprint(), graph.listIncomingEdges(peerIndex).isEmpty()),
+        _ -> AskerOutlines.guessOutlines(graph, compiled));
+  }
+
+  private GoalFamily getFamily(String peer, GoalOutline.Core core, CompiledGraph graph) {
+    GoalOutline guess = getOutlines(peer, graph).outlines().get(core);
+    return families.get(
+        new GoalFamily.Key(peer, graph.getPeer(graph.getPeerIndex(peer)).getLayout(), core),
+        key -> new GoalFamily(key, sharesAlways ? 0 : graph.getEdges().size(), guess));
+  }
+
+  private @Nullable Match findMatch(GoalFamily family, RootParts parts) {
+    GoalFamily.WideGoal wide = family.findWideGoal(wideCache);
+    Match match = wide == null ? null : matchGoal(wide, parts);
+    if (match != null) {
+      family.recordUse(parts.outline().cells());
+    }
+    return match;
+  }
+
+  private static @Nullable Match matchGoal(GoalFamily.WideGoal wide, RootParts parts) {
+    List<Integer> columns = wide.outline().findColumns(parts.outline());
+    return columns == null ? null : new Match(wide, columns);
+  }
+
+  private void recordDirectSearch(GoalFamily family, RootParts parts, Cost cost) {
+    GoalOutline guess = family.getGuess();
+    boolean fitsGuess = guess != null && guess.findColumns(parts.outline()) != null;
+    if (family.recordDirectSearch(
+        parts.outline().cells(), fitsGuess, cost.rewritingCount(), cost.cpuNanos())) {
       widePlans.addDueFamily(family);
     }
   }
 
-  private static @Nullable RootParts splitRoot(
-      RootGoal root, CompiledGraph graph, Deadline deadline) {
+  private @Nullable RootParts splitRoot(RootGoal root, CompiledGraph graph, Deadline deadline) {
     if (TermSizes.estimateConstants(root.goal()) > MAX_CONSTANT_BYTES) {
       return null;
     }
+    int mainTable = getOutlines(root.peer(), graph).mainTable();
     Workspace workspace = new Workspace();
     workspace.setDeadline(deadline);
     try {
       return EvaluationMeter.ofDeadline(deadline, WorkMeter.DeadlineException::new)
-          .callMetered(() -> RootParts.splitRoot(root, graph, workspace));
+          .callMetered(() -> RootParts.splitRoot(root, mainTable, graph, workspace));
     } catch (WorkMeter.DeadlineException e) {
       return null;
     }
@@ -185,23 +262,27 @@ final class PlanSharing {
   private @Nullable Projection projectPlan(
       RootParts parts,
       GoalFamily family,
-      GoalFamily.WideGoal wide,
+      Match match,
       CompiledGraph graph,
       Deadline deadline,
       SearchScheduler searches) {
     // A repair that fails leaves half of the time for a direct search.
     Deadline firstHalf = deadline.shortenBy(deadline.getRemainingMillis() / 2);
-    KeptSearch wideSearch = widePlans.findSearch(family, wide, graph, firstHalf, searches);
-    if (wideSearch == null) {
-      return null;
-    }
-    BitSet strictColumns = new BitSet();
-    parts.coreColumns().forEach(strictColumns::set);
-    List<Integer> wideColumns =
-        parts.outline().cells().stream().map(wide.cells()::indexOf).toList();
-    BitSet otherStrictColumns = (BitSet) wideSearch.getStrictColumns().clone();
-    parts.coreColumns().forEach(column -> otherStrictColumns.clear(wideColumns.get(column)));
-    if (!otherStrictColumns.isEmpty()) {
+    KeptSearch wideSearch = widePlans.findSearch(family, match.goal(), graph, firstHalf, searches);
+    return wideSearch == null
+        ? null
+        : projectSearch(parts, match, wideSearch, graph, deadline, searches);
+  }
+
+  private @Nullable Projection projectSearch(
+      RootParts parts,
+      Match match,
+      KeptSearch wideSearch,
+      CompiledGraph graph,
+      Deadline deadline,
+      SearchScheduler searches) {
+    ColumnSelection selection = parts.selectColumns(match.columns(), wideSearch.getStrictColumns());
+    if (selection == null) {
       return null;
     }
     GoalPlanner.Result core = getCorePlan(parts.core(), graph, deadline, searches);
@@ -212,7 +293,7 @@ final class PlanSharing {
                 .noneMatch(subquery -> subquery.peer().equals(parts.core().peer())))) {
       return null;
     }
-    KeptSearch search = wideSearch.selectColumns(new ColumnSelection(wideColumns, strictColumns));
+    KeptSearch search = wideSearch.selectColumns(selection);
     GoalPlanner.Result result = ProjectedPlan.createPlan(search, core, parts.coreColumns());
     if (graph.getPeerCount() <= GoalPlanner.MAX_EAGER_PEER_COUNT) {
       result.plan().subqueries().forEach(PeerSubquery::findGoals);

@@ -15,7 +15,7 @@ import org.peerquery.rewrite.search.SearchLimit;
  * query waits for columns that it does not select. Thread-safe.
  */
 final class WidePlans {
-  private static final long TIMEOUT_MILLIS = 30_000;
+  private static final long TIMEOUT_MILLIS = 120_000;
 
   private final PlanCache plans;
 
@@ -65,9 +65,10 @@ final class WidePlans {
               : pollFamily(
                   dueFamilies, Comparator.comparingLong(GoalFamily::getMissedRewritingCount));
       if (outdated != null) {
-        repairPlan(outdated, deadline);
+        var _ = repairPlan(outdated, deadline);
       } else if (due != null) {
         searchWideGoal(due, deadline);
+        usedFamilies.add(due);
       } else {
         return;
       }
@@ -102,12 +103,17 @@ final class WidePlans {
     }
   }
 
-  private void repairPlan(GoalFamily family, Deadline deadline) {
-    GoalFamily.WideGoal wide = family.getWideGoal();
+  /** Returns the family's wide search under the newest graph, or null if it has none. */
+  @Nullable KeptSearch repairPlan(GoalFamily family) {
+    return repairPlan(family, Deadline.afterMillis(TIMEOUT_MILLIS));
+  }
+
+  private @Nullable KeptSearch repairPlan(GoalFamily family, Deadline deadline) {
+    GoalFamily.WideGoal wide = family.findWideGoal(plans);
     CompiledGraph graph = findNewestGraph(family.getKey());
-    if (wide != null && graph != null && plans.hasPlan(wide.root())) {
-      var _ = repairSearch(family, wide, graph, deadline, SearchScheduler.IMMEDIATE);
-    }
+    return wide == null || graph == null
+        ? null
+        : repairSearch(family, wide, graph, deadline, SearchScheduler.IMMEDIATE);
   }
 
   private @Nullable KeptSearch repairSearch(
@@ -125,6 +131,11 @@ final class WidePlans {
     return null;
   }
 
+  /** Runs a search that has become due in {@code family} on the calling thread. */
+  void searchWideGoal(GoalFamily family) {
+    searchWideGoal(family, Deadline.afterMillis(TIMEOUT_MILLIS));
+  }
+
   private void searchWideGoal(GoalFamily family, Deadline deadline) {
     GoalFamily.WideGoal planned = null;
     int rewritingCount = 0;
@@ -136,7 +147,6 @@ final class WidePlans {
       if (result != null && result.isShareable()) {
         planned = wide;
         rewritingCount = result.plan().statistics().rewritingCount();
-        usedFamilies.add(family);
       } else {
         plans.discardPlan(wide.root());
       }

@@ -3,6 +3,7 @@ package org.peerquery.coordinate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.peerquery.coordinate.QueryCounters.Counter;
@@ -44,6 +45,7 @@ final class QueryPipeline {
   private final QueryLog log = new QueryLog();
   private final boolean logsAnswers;
   private volatile boolean hasAnswered;
+  private volatile long lastStartNanos = System.nanoTime();
   private final AnswerWriter answerWriter;
 
   QueryPipeline(Dispatcher dispatcher, QueryCounters counters, UnaryOperator<String> fullNames) {
@@ -74,6 +76,15 @@ final class QueryPipeline {
     planner.prepareGraph(graph);
   }
 
+  void prepareAsker(MappingGraph graph, String asker) {
+    planner.prepareAsker(graph, asker);
+  }
+
+  /** Returns the time since the last query started, or else since this object was created. */
+  long measureIdleMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastStartNanos);
+  }
+
   boolean hasAnsweredQueries() {
     return hasAnswered;
   }
@@ -88,6 +99,7 @@ final class QueryPipeline {
     MappingGraph graph = view.graph();
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
+    lastStartNanos = startNanos;
     try {
       checkNotCancelled(deadline);
       Query query =

@@ -113,6 +113,10 @@ final class WarmUp {
     }
   }
 
+  QueryPipeline getPipeline() {
+    return pipeline.get();
+  }
+
   boolean isRampingUp() {
     return !rampUpEnd.isExpired();
   }

@@ -7,7 +7,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /** Replaces the slots that a column reads by what an unfolding makes them from. */
-final class CellComposer {
+public final class CellComposer {
   /** The deepest nesting of functions, within what peers accept. */
   private static final int MAX_DEPTH = GoalCodec.MAX_TERM_DEPTH - 1;
 
@@ -17,7 +17,7 @@ final class CellComposer {
    * Returns the conversion of {@code cell} over the {@link ColumnMap#packCell packed cells} of
    * {@code unfolding}, which has a column for each slot. Returns null if it is too large or deep.
    */
-  static Conversion.@Nullable Application composeWithinLimits(
+  public static Conversion.@Nullable Application composeWithinLimits(
       ProjectionShape.Cell cell, ColumnMap unfolding) {
     try {
       Conversion.Application composed = composeCell(cell, unfolding);

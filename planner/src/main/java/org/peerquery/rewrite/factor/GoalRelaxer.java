@@ -31,12 +31,13 @@ public final class GoalRelaxer {
    * the minimal {@code goal}, or null if the containment test does not confirm that.
    */
   public static @Nullable Goal relaxGoal(
-      Goal goal, BitSet strictColumns, Layout layout, Workspace workspace) {
+      Goal goal, BitSet strictColumns, int mainTable, Layout layout, Workspace workspace) {
     Goal anchored =
-        AnchorChoice.markBestAnchor(
+        markAnchor(
             Goals.selectColumns(
                 removeNullTests(goal, strictColumns),
                 IntStream.range(-1, goal.columnCount()).toArray()),
+            mainTable,
             layout);
     Atom anchor = Anchors.findAnchor(anchored);
     if (anchor == null) {
@@ -52,6 +53,18 @@ public final class GoalRelaxer {
             && restored.stream().anyMatch(each -> workspace.containsGoal(each, goal))
         ? relaxed
         : null;
+  }
+
+  /** Anchors {@code goal} at its only required atom of {@code mainTable}, or else at the best. */
+  static Goal markAnchor(Goal goal, int mainTable, Layout layout) {
+    Atom[] atoms = goal.required().getAtomArray();
+    int[] indexes =
+        IntStream.range(0, atoms.length)
+            .filter(index -> atoms[index].getTableIndex() == mainTable)
+            .toArray();
+    return indexes.length == 1
+        ? Anchors.markAnchor(goal, indexes[0], layout)
+        : AnchorChoice.markBestAnchor(goal, layout);
   }
 
   private static Goal removeNullTests(Goal goal, BitSet strictColumns) {

@@ -1,8 +1,13 @@
 package org.peerquery.rewrite.feature;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.factor.PackedFactors;
+import org.peerquery.rewrite.factor.ProjectionShape;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
@@ -144,46 +149,76 @@ public final class NodeGoals {
     return featureCount++;
   }
 
+  /** A feature of the wide goals, or the join of two. */
+  private static final class WideFeature {
+    final int factorId;
+    final Projection projection;
+
+    /** The union of narrow features that it becomes. */
+    int @Nullable [] choices;
+
+    // The features that have been joined to this one, and the results.
+    final List<WideFeature> partners = new ArrayList<>(0);
+    final List<WideFeature> joins = new ArrayList<>(0);
+
+    WideFeature(int factorId, Projection projection) {
+      this.factorId = factorId;
+      this.projection = projection;
+    }
+  }
+
   /** Adds the narrow goals of the wide goals in one block. */
   private final class Projector {
-    private final GoalStore store;
-    private final int[] block;
     private final ColumnSelection selection;
     private final Workspace workspace;
+    private final WideFeature[] blockFeatures;
 
-    /** For each wide feature, the union of narrow ones that it becomes. */
-    private final int[] @Nullable [] choices;
-
+    // The goal in work, before and after its projection.
+    private final WideFeature[] wideGoal;
     private final int[] narrowGoal;
+    private int wideLength;
 
     Projector(GoalStore store, int[] block, ColumnSelection selection, Workspace workspace) {
-      this.store = store;
-      this.block = block;
       this.selection = selection;
       this.workspace = workspace;
-      choices = new int[GoalStore.countFeatures(block)][];
-      narrowGoal = new int[choices.length];
+      blockFeatures = new WideFeature[GoalStore.countFeatures(block)];
+      Arrays.setAll(
+          blockFeatures,
+          feature ->
+              new WideFeature(
+                  GoalStore.getFactorId(block, feature), store.getProjection(block, feature)));
+      wideGoal = new WideFeature[blockFeatures.length];
+      narrowGoal = new int[blockFeatures.length];
     }
 
-    void projectGoal(int[] wideGoal, int source) {
-      long missingColumns = selection.getNeededColumns();
-      for (int index = 0; index < wideGoal.length && missingColumns != 0; index++) {
-        missingColumns &= ~store.getProjection(block, wideGoal[index]).getColumns();
+    void projectGoal(int[] features, int source) {
+      long columns = 0;
+      for (wideLength = 0; wideLength < features.length; wideLength++) {
+        wideGoal[wideLength] = blockFeatures[features[wideLength]];
+        columns |= wideGoal[wideLength].projection.getColumns();
       }
-      long resultCount = missingColumns == 0 ? 1 : 0;
+      if ((selection.getNeededColumns() & ~columns) != 0) {
+        return;
+      }
+      for (long arguments : selection.getArgumentSets()) {
+        if ((arguments & ~columns) == 0) {
+          joinFeatures(arguments);
+        }
+      }
+      long resultCount = 1;
       for (int combination = 0; combination < resultCount; combination++) {
         // The digits of the combination select one choice of each feature.
         int rest = combination;
         int length = 0;
-        for (int wideFeature : wideGoal) {
-          int[] features = getChoices(wideFeature);
-          resultCount *= combination == 0 ? features.length : 1;
+        for (int index = 0; index < wideLength; index++) {
+          int[] choices = getChoices(wideGoal[index], source);
+          resultCount *= combination == 0 ? choices.length : 1;
           if (resultCount == 0 || resultCount > MAX_RESULT_COUNT) {
             skippedSource = skippedSource == NONE && resultCount > 0 ? source : skippedSource;
             return;
           }
-          int feature = features[rest == 0 ? 0 : rest % features.length];
-          rest = rest == 0 ? 0 : rest / features.length;
+          int feature = choices[rest == 0 ? 0 : rest % choices.length];
+          rest = rest == 0 ? 0 : rest / choices.length;
           narrowGoal[length] = feature;
           length += feature == NO_FEATURE ? 0 : 1;
         }
@@ -193,28 +228,76 @@ public final class NodeGoals {
       }
     }
 
-    private int[] getChoices(int wideFeature) {
-      int[] known = choices[wideFeature];
+    /** Replaces the features that have one of {@code columns} by their join. */
+    private void joinFeatures(long columns) {
+      int joinIndex = -1;
+      int length = 0;
+      for (int index = 0; index < wideLength; index++) {
+        WideFeature feature = wideGoal[index];
+        boolean hasColumn = (feature.projection.getColumns() & columns) != 0;
+        if (hasColumn && joinIndex >= 0) {
+          wideGoal[joinIndex] = getJoin(wideGoal[joinIndex], feature);
+        } else {
+          joinIndex = hasColumn ? length : joinIndex;
+          wideGoal[length++] = feature;
+        }
+      }
+      wideLength = length;
+    }
+
+    private WideFeature getJoin(WideFeature first, WideFeature second) {
+      int index = first.partners.indexOf(second);
+      if (index >= 0) {
+        return first.joins.get(index);
+      }
+      Factor factor = factors.getFactor(first.factorId);
+      boolean sharesSlots = first.factorId == second.factorId && factor.isFunctional();
+      first.partners.add(second);
+      first.joins.add(
+          new WideFeature(
+              sharesSlots
+                  ? first.factorId
+                  : factors.addFactor(factor.joinWith(factors.getFactor(second.factorId))),
+              selection.joinProjections(
+                  first.projection,
+                  second.projection,
+                  sharesSlots ? 0 : factor.getSlotCount(),
+                  factors.getTable())));
+      return first.joins.getLast();
+    }
+
+    private int[] getChoices(WideFeature feature, int source) {
+      int[] known = feature.choices;
       if (known == null) {
-        known =
-            projectFeature(
-                GoalStore.getFactorId(block, wideFeature), store.getProjection(block, wideFeature));
-        choices[wideFeature] = known;
+        ColumnSelection.Remainder remainder =
+            selection.getRemainder(feature.projection, factors.getTable());
+        skippedSource = skippedSource == NONE && !remainder.isComplete() ? source : skippedSource;
+        known = projectFeature(feature.factorId, remainder);
+        feature.choices = known;
       }
       return known;
     }
 
-    private int[] projectFeature(int factorId, Projection wide) {
-      ColumnSelection.Remainder remainder = selection.getRemainder(wide, factors.getTable());
+    private int[] projectFeature(int factorId, ColumnSelection.Remainder remainder) {
       Projection narrow = remainder.projection();
-      if (narrow.getColumns() == 0 && !canRemoveRows(factorId)) {
+      ProjectionShape conditions = remainder.conditions();
+      if (narrow == null) {
+        return new int[0];
+      }
+      if (conditions == null && narrow.getColumns() == 0 && !canRemoveRows(factorId)) {
         return NO_FEATURE_CHOICE;
       }
-      if (remainder.strictSlots().isEmpty()) {
-        return new int[] {internFeature(factorId, narrow)};
-      }
+      FactorTable table = factors.getTable();
       int[] features =
-          factors.getTable().requireSlots(factorId, remainder.strictSlots(), workspace).clone();
+          remainder.strictSlots().isEmpty()
+              ? new int[] {factorId}
+              : table.requireSlots(factorId, remainder.strictSlots(), workspace).clone();
+      if (conditions != null) {
+        features =
+            Arrays.stream(features)
+                .flatMap(each -> Arrays.stream(table.requireCells(each, conditions, workspace)))
+                .toArray();
+      }
       for (int index = 0; index < features.length; index++) {
         features[index] = internFeature(features[index], narrow);
       }

@@ -1,0 +1,184 @@
+package org.peerquery.rewrite;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+import org.peerquery.model.ValueFunction;
+
+/** What the mappings to and from a member show about its layout, apart from its code tables. */
+final class LayoutUsage {
+  /** A foreign key, and the column that it references. */
+  record Reference(ColumnId key, ColumnId target) {}
+
+  private final Layout layout;
+
+  /** For each filled table, the mapping of each rule into it. */
+  private final Map<Integer, List<String>> ruleMappings = new TreeMap<>();
+
+  private final Set<ColumnId> filledColumns = new HashSet<>();
+
+  /** The literals that rules write to each column, or compare it with. */
+  private final Map<ColumnId, Set<Object>> codes = new HashMap<>();
+
+  /** The sets of columns that get the same keys, or that a rule joins. */
+  private final List<Set<ColumnId>> joinedColumns = new ArrayList<>();
+
+  private final List<Reference> references = new ArrayList<>();
+
+  LayoutUsage(MappingGraph graph, String peer) {
+    layout = graph.getLayout(peer);
+    for (Mapping mapping : graph.mappings().values()) {
+      if (mapping.target().equals(peer)) {
+        Map<String, Set<ColumnId>> columnsByLabel = new LinkedHashMap<>();
+        mapping.rules().forEach(rule -> addHead(mapping.name(), rule, columnsByLabel));
+        joinedColumns.addAll(columnsByLabel.values());
+      } else if (mapping.source().equals(peer)) {
+        mapping.rules().forEach(rule -> addBody(rule.select()));
+      }
+    }
+    ruleMappings.keySet().removeIf(this::isCodeTable);
+    IntStream.range(0, layout.tables().size())
+        .boxed()
+        .flatMap(this::listColumns)
+        .forEach(key -> addReference(key, layout.findReference(key)));
+    // Many databases declare no foreign keys.
+    for (Set<ColumnId> columns : joinedColumns) {
+      columns.forEach(key -> columns.forEach(target -> guessReference(key, target)));
+    }
+    references.sort(Comparator.comparing(reference -> !isFilled(reference.key())));
+  }
+
+  private boolean isCodeTable(int table) {
+    return layout.tables().get(table).isCodeTable();
+  }
+
+  private void addHead(String mapping, Rule rule, Map<String, Set<ColumnId>> columnsByLabel) {
+    ruleMappings.computeIfAbsent(rule.targetTableIndex(), _ -> new ArrayList<>()).add(mapping);
+    List<Expression> cells = rule.select().outputs();
+    for (int column = 0; column < cells.size(); column++) {
+      ColumnId id = new ColumnId(rule.targetTableIndex(), column);
+      if (!cells.get(column).equals(Expression.NULL)) {
+        filledColumns.add(id);
+      }
+      switch (cells.get(column)) {
+        case Expression.MakeKey key ->
+            columnsByLabel.computeIfAbsent(key.label(), _ -> new LinkedHashSet<>()).add(id);
+        case Expression.Literal literal -> addCode(id, literal.value());
+        case Expression.Call(ValueFunction.CodeList codeList, var _) ->
+            codeList.codes().forEach(code -> addCode(id, code.output()));
+        default -> {}
+      }
+    }
+  }
+
+  private void addBody(Select select) {
+    for (Condition condition : Conditions.listConjuncts(select)) {
+      switch (condition) {
+        case Condition.Equal(Expression.ColumnRef left, Expression.ColumnRef right) ->
+            joinedColumns.add(
+                new LinkedHashSet<>(List.of(getColumn(select, left), getColumn(select, right))));
+        case Condition.Compare(Expression.ColumnRef column, var operator, Object value)
+            when operator == Condition.ComparisonOperator.EQUAL ->
+            addCode(getColumn(select, column), value);
+        case Condition.In(Expression.ColumnRef column, List<Object> values) ->
+            values.forEach(value -> addCode(getColumn(select, column), value));
+        default -> {}
+      }
+    }
+  }
+
+  private static ColumnId getColumn(Select select, Expression.ColumnRef column) {
+    return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
+  }
+
+  private void addCode(ColumnId column, @Nullable Object code) {
+    if (code != null) {
+      codes.computeIfAbsent(column, _ -> new LinkedHashSet<>()).add(code);
+    }
+  }
+
+  /** A table without a primary key mostly has its key first. */
+  private void guessReference(ColumnId key, ColumnId target) {
+    List<Integer> recordKey = layout.tables().get(target.tableIndex()).getRecordKey();
+    if ((recordKey.isEmpty() ? List.of(0) : recordKey).equals(List.of(target.columnIndex()))
+        && references.stream()
+            .noneMatch(known -> known.key().equals(key) || known.target().equals(key))) {
+      addReference(key, target);
+    }
+  }
+
+  private void addReference(ColumnId key, @Nullable ColumnId target) {
+    if (target != null
+        && target.tableIndex() != key.tableIndex()
+        && !isCodeTable(key.tableIndex())
+        && !isCodeTable(target.tableIndex())) {
+      references.add(new Reference(key, target));
+    }
+  }
+
+  private Stream<ColumnId> listColumns(int table) {
+    return IntStream.range(0, layout.tables().get(table).columns().size())
+        .mapToObj(column -> new ColumnId(table, column));
+  }
+
+  Set<Integer> getFilledTables() {
+    return ruleMappings.keySet();
+  }
+
+  boolean isFilled(ColumnId column) {
+    return filledColumns.contains(column);
+  }
+
+  /** Returns the declared and the apparent foreign keys, those that mappings fill first. */
+  List<Reference> getReferences() {
+    return references;
+  }
+
+  Set<Object> getCodes(ColumnId column) {
+    return codes.getOrDefault(column, Set.of());
+  }
+
+  /** Returns the column by which queries select the rows of a child table, such as a role. */
+  @Nullable ColumnId findRoleColumn(int table) {
+    return listColumns(table)
+        .filter(codes::containsKey)
+        .max(Comparator.comparingInt(column -> getCodes(column).size()))
+        .orElse(null);
+  }
+
+  /**
+   * Counts the columns of a filled table, and twice the tables that a foreign key joins to it. The
+   * result is lower if a mapping needs several rules for it, as for the roles of a child table.
+   */
+  double measureTable(int table) {
+    long neighborCount =
+        references.stream()
+            .map(each -> List.of(each.key().tableIndex(), each.target().tableIndex()))
+            .filter(tables -> tables.contains(table))
+            .distinct()
+            .count();
+    List<String> mappings = ruleMappings.getOrDefault(table, List.of());
+    return (layout.tables().get(table).columns().size() + 2.0 * neighborCount)
+        * Set.copyOf(mappings).size()
+        / mappings.size();
+  }
+}
