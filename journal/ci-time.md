@@ -39,3 +39,21 @@ So the idle machine needs 12.7 minutes, and the aim is not met. The exclusive te
 
 Splitting the longest classes was rejected. At a load average of 140, the classes that had ended by the time of `SnapshotRestoreTest` (471 s) and `AddressCommandTest` (435 s) already summed to 4,400 s,
 or 490 s for each of nine JVMs, with a quarter of the classes still to run. So the total work bounds the pool, and no single class does. The exclusive tests are the next to shorten.
+
+## Third change
+
+The exclusive tests took about 5 minutes, one after the other, on an otherwise idle machine. From 24 cores on they now run in two halves on disjoint cores. A third of the cores runs `DocumentationTest` and
+`RowFetchTest`. The rest keeps at least the 16 that `RecordedRunTest` needs to be strict. No test was changed.
+
+| Seconds on 8 cores, at a load average of 50 to 100, one run each | |
+| --- | --- |
+| `DocumentationTest`, `RowFetchTest` | 165, 28 |
+| `BenchmarkTest`, `DispatcherTest`, `ClusterLifecycleTest`, `QueryExecutorTest` | 70, 15, 13, 6 |
+| `RecordedRunTest`, without its test of the database servers | 33 |
+
+So the stage should take about half as long. That is an estimate: the halves were not timed side by side on an idle machine.
+
+| Rejected | Reason |
+| --- | --- |
+| Two Maven runs in the checkout | Each rewrites the compiler's state files, so one could recompile classes that the other has loaded. The first half uses the analysis's copy. |
+| `DocumentationTest` on the console's cores, beside the other Java tests | It would save about a minute more, but share the disk and the memory with nine JVMs and their clusters. |
