@@ -4,7 +4,6 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,12 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.snapshot.DiffFile;
@@ -68,7 +67,7 @@ final class SnapshotFetcher {
 
   private record Chunk(long offset, long startNanos, CompletableFuture<Reply> reply) {}
 
-  private record Reply(ByteString compressed, long endNanos) {}
+  private record Reply(ByteString bytes, long endNanos) {}
 
   private final Transport transport;
 
@@ -213,12 +212,13 @@ final class SnapshotFetcher {
           chunk = requestChunk(source, transfer, chunk.offset);
         }
         Reply reply = Tasks.awaitResult(chunk.reply);
-        window.recordRoundTrip(reply.endNanos - chunk.startNanos);
-        output.write(
-            inflateChunk(
-                reply.compressed,
-                (int)
-                    Math.min(MirrorProtocol.CHUNK_BYTES, transfer.getByteCount() - chunk.offset)));
+        SubqueryPriority.yieldToSubqueries();
+        ChunkReply decoded =
+            ChunkReply.decodeReply(
+                reply.bytes,
+                (int) Math.min(MirrorProtocol.CHUNK_BYTES, transfer.getByteCount() - chunk.offset));
+        window.recordRoundTrip(reply.endNanos - chunk.startNanos - decoded.serviceNanos());
+        decoded.content().writeTo(output);
       }
     }
   }
@@ -237,18 +237,5 @@ final class SnapshotFetcher {
             .sendRequest(
                 source, MirrorProtocol.CHUNK, request, Deadline.afterMillis(CHUNK_TIMEOUT_MILLIS))
             .thenApply(bytes -> new Reply(Messages.wrapBytes(bytes), System.nanoTime())));
-  }
-
-  private static byte[] inflateChunk(ByteString compressed, int expectedLength) {
-    try (InputStream input = new InflaterInputStream(compressed.newInput())) {
-      byte[] chunk = input.readNBytes(expectedLength + 1);
-      if (chunk.length != expectedLength) {
-        throw Messages.createError(
-            "a chunk has " + chunk.length + " bytes, expected " + expectedLength);
-      }
-      return chunk;
-    } catch (IOException e) {
-      throw Messages.createError("a chunk is damaged: " + e.getMessage());
-    }
   }
 }

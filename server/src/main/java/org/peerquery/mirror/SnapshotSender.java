@@ -2,9 +2,7 @@ package org.peerquery.mirror;
 
 import static org.peerquery.wire.Messages.parseMessage;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,12 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.snapshot.DiffFile;
@@ -117,8 +114,14 @@ final class SnapshotSender implements AutoCloseable {
           ErrorCode.NOT_FOUND, "peer '" + message.sender() + "' has no such transfer open");
     }
     transfer.expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
+    long startNanos = System.nanoTime();
     return BlockingWork.submitWork(
-        readThread, () -> compressChunk(transfer.content.readChunk(request.getOffset())));
+        readThread,
+        () -> {
+          SubqueryPriority.yieldToSubqueries();
+          return ChunkReply.encodeReply(
+              transfer.content.readChunk(request.getOffset()), startNanos);
+        });
   }
 
   @Override
@@ -165,9 +168,12 @@ final class SnapshotSender implements AutoCloseable {
     try {
       Transfer diff =
           base != null && snapshot.hasColumnsOf(base) ? exportDiff(store, snapshot, base) : null;
-      return diff != null
-          ? diff
-          : addTransfer(new Transfer(snapshot, DiffFile.NO_BASE, new StreamedRows(snapshot)));
+      if (diff != null) {
+        return diff;
+      }
+      Transfer earlier = findTransfer(snapshot, DiffFile.NO_BASE);
+      StreamedRows rows = new StreamedRows(snapshot, earlier == null ? null : earlier.content);
+      return addTransfer(new Transfer(snapshot, DiffFile.NO_BASE, rows));
     } finally {
       if (hashes != null) {
         sentSnapshots.recordTransfer(request.getOwner(), reader, hashes, snapshot.getByteCount());
@@ -238,15 +244,6 @@ final class SnapshotSender implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static byte[] compressChunk(byte[] chunk) throws IOException {
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream(chunk.length / 2);
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-        OutputStream output = new DeflaterOutputStream(compressed, deflater, 8_192)) {
-      output.write(chunk);
-    }
-    return compressed.toByteArray();
   }
 
   private void closeWhenIdle(Transfer transfer) {

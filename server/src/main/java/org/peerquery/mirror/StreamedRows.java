@@ -6,6 +6,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.slf4j.LoggerFactory;
 
@@ -23,15 +24,19 @@ final class StreamedRows implements TransferContent {
   private final Map<Long, byte[]> recentChunksByOffset = new HashMap<>();
   private long nextOffset;
 
-  /** Reads {@code snapshot} once to count the bytes. */
-  StreamedRows(Snapshot snapshot) throws IOException {
+  /** Reads {@code snapshot} once to count the bytes, unless {@code earlier} has its rows. */
+  StreamedRows(Snapshot snapshot, @Nullable TransferContent earlier) throws IOException {
     Pipe pipe = Pipe.open();
     source = pipe.source();
     boolean isCounted = false;
     try {
       // The writer opens the file first, since a publish can delete it during the count.
       Thread.ofPlatform().name("mirror-stream").daemon().start(() -> writeRows(snapshot, pipe));
-      snapshot.writeRows(counter);
+      if (earlier == null) {
+        snapshot.writeRows(counter);
+      } else {
+        counter.byteCount = earlier.getByteCount();
+      }
       isCounted = true;
     } finally {
       if (!isCounted) {

@@ -2,6 +2,8 @@ package org.peerquery.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,5 +23,15 @@ final class TransferWindowTest {
     assertThat(window.getSize())
         .isGreaterThanOrEqualTo(
             Math.min(TransferWindow.MAX_SIZE - 1, (int) (latencyMillis / chunkMillis)));
+  }
+
+  @Test
+  void busyCoresThatDelayHalfOfTheChunksLeaveTheWindowOpen() {
+    TransferWindow window = new TransferWindow();
+    Random random = new Random(1);
+    for (int step = 0; step < 500; step++) {
+      window.recordRoundTrip((long) ((40 + (random.nextBoolean() ? 20 : 0)) * 1e6));
+    }
+    assertThat(window.getSize()).isGreaterThan(TransferWindow.MAX_SIZE / 2);
   }
 }

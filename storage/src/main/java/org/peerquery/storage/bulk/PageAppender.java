@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import org.peerquery.model.SubqueryPriority;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -61,6 +62,7 @@ public final class PageAppender implements AutoCloseable {
     if (!buffer.hasRemaining() || pageNumber > pageCount + 1) {
       flushBuffer();
     }
+    SubqueryPriority.yieldToSubqueries();
     buffer.put(page);
     pageCount = pageNumber;
     return pageNumber;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.peerquery.model.SubqueryPriority;
 
 /**
  * Inverts rows of keys into keys with their row ids, both in ascending order. It is an external
@@ -93,6 +94,7 @@ public final class PostingSorter implements AutoCloseable {
     file.writeVarint(baseRowId);
     ByteArrayBuilder key = new ByteArrayBuilder();
     for (int id : dictionary.sortIds()) {
+      SubqueryPriority.yieldToSubqueries();
       dictionary.readKey(id, key);
       file.writeVarint(key.size);
       file.writeBytes(key.bytes, 0, key.size);

@@ -16,6 +16,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.NormalFormMonitor;
@@ -373,12 +374,20 @@ public final class Worker implements AutoCloseable {
         attempt.endSliceAt(inlineEndNanos);
       }
       budget = attempt;
+      // A subquery on a server mostly waits for it.
+      boolean occupiesCore = session.isEmbedded();
+      if (occupiesCore) {
+        SubqueryPriority.beginSubquery();
+      }
       try {
         if (completions.isEmpty() && !session.isEmbedded()) {
           prepareTables(subqueries);
         }
         completions.add(evaluateTask(task, subqueries.get(completions.size()), attempt));
       } finally {
+        if (occupiesCore) {
+          SubqueryPriority.endSubquery();
+        }
         budget = null;
         stopReason = attempt.getStopReason();
       }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.storage.connector.sqlite.PageChecksums;
 
 /**
@@ -50,6 +51,7 @@ final class PageScrubber {
       for (int index = pageIndexes.nextSetBit(1);
           index >= 0;
           index = pageIndexes.nextSetBit(index + 1)) {
+        SubqueryPriority.yieldToSubqueries();
         long position = (long) index * PAGE_BYTES;
         pages.seek(position);
         pages.readFully(page);

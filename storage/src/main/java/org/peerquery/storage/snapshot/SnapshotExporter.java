@@ -19,6 +19,7 @@ import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Records;
 import org.peerquery.model.Row;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.model.Table;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
@@ -222,6 +223,7 @@ final class SnapshotExporter {
           session,
           table,
           cells -> {
+            SubqueryPriority.yieldToSubqueries();
             monitor.addRow(table, column -> cells[column]);
             Row row = table.convertRow(cells);
             differ.addRow(packRow(table, row), Records.lacksKey(definition, row));

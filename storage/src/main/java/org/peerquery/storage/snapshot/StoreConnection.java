@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.connector.Cursor;
@@ -30,7 +31,7 @@ final class StoreConnection implements AutoCloseable {
   /** Also bounds the memory in which SQLite sorts an index. */
   private static final int PAGE_CACHE_KIB = 16 << 10;
 
-  private static final int INSTRUCTIONS_PER_POLL = 100_000;
+  private static final int INSTRUCTIONS_PER_POLL = 2_000;
   private static final String METADATA_KEY = "metadata";
   private static final String SUMMARY_KEY = "summary";
 
@@ -51,6 +52,7 @@ final class StoreConnection implements AutoCloseable {
         new ProgressHandler() {
           @Override
           protected int progress() {
+            SubqueryPriority.yieldToSubqueries();
             return Thread.currentThread().isInterrupted() ? 1 : 0;
           }
         });

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.SubqueryPriority;
 import org.peerquery.model.ValueType;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.bulk.BTreeWriter;
@@ -109,6 +110,7 @@ final class TableLoader {
     IndexKeys keys = new IndexKeys(sorter);
     rows.visitRows(
         (cells, hash) -> {
+          SubqueryPriority.yieldToSubqueries();
           table.addRow(++rowCount, encodeRow(cells));
           if (rowCount % RowHashTable.ROWS_PER_BLOCK == 0) {
             writeHashBlock(hashes, rowCount - 1, hashBlock);

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
+import org.peerquery.model.SubqueryPriority;
 
 /**
  * The trailer after the last page of an immutable SQLite file, which SQLite ignores: the big-endian
@@ -33,6 +34,7 @@ public final class PageChecksums {
       long pageCount = channel.size() / PAGE_BYTES;
       channel.position(pageCount * PAGE_BYTES);
       for (long pageIndex = 0; pageIndex < pageCount; pageIndex += PAGES_PER_READ) {
+        SubqueryPriority.yieldToSubqueries();
         writeBytes(channel, computeChecksums(channel, pageIndex, pageCount));
       }
       channel.force(true);

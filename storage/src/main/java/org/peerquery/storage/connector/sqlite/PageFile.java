@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.SubqueryPriority;
 
 /**
  * Reads the pages of an immutable SQLite file, and verifies each with its {@link PageChecksums
@@ -227,6 +228,7 @@ public final class PageFile implements PageSource {
   private void copyPages(OutputStream output) throws IOException {
     byte[] page = new byte[PAGE_BYTES];
     for (int index = 0; index < pageCount; index++) {
+      SubqueryPriority.yieldToSubqueries();
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("the read of " + realPath + " was cancelled");
       }
