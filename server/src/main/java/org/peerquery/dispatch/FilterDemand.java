@@ -52,6 +52,11 @@ final class FilterDemand {
     return dueFilters.add(definition);
   }
 
+  /** Returns whether a request has lacked the filter since {@link #resetCounts}. */
+  synchronized boolean hasRequests(FilterDefinition definition) {
+    return countdowns.containsKey(definition);
+  }
+
   synchronized boolean hasDueFilters() {
     return !dueFilters.isEmpty();
   }

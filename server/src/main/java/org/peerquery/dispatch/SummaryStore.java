@@ -36,6 +36,8 @@ import org.peerquery.transport.NettyTransport;
  * a summary. Of the filters that a member offers, it holds the small and the needed ones.
  *
  * <p>A snapshot's replica also builds filters on request. Large filters of snapshots are files.
+ * Once those have half of their limit, the ones that this coordinator does not use are evicted, and
+ * are not fetched.
  */
 final class SummaryStore {
   /** Numbers of subqueries between two fetches. */
@@ -63,6 +65,9 @@ final class SummaryStore {
   private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A filter counts as unused after one to two of these intervals. */
+  private static final long EVICTION_INTERVAL_MINUTES = 10;
 
   private static final class Entry {
     final String peer;
@@ -111,6 +116,7 @@ final class SummaryStore {
   private final ArrayDeque<Entry> queuedFetches = new ArrayDeque<>();
   private int activeFetchCount;
   private boolean prefetches;
+  private boolean isEvictionScheduled;
   private volatile Runnable manifestListener = () -> {};
 
   /** Only the event loop writes it. */
@@ -371,9 +377,10 @@ final class SummaryStore {
         omittedKeys.add(filter.getKey());
       }
     }
+    Predicate<SummaryProto.Outline.Filter> takesFile = createFileSelector(entry, files);
     for (SummaryProto.Outline.Filter filter : outline.getRequestedFiltersList()) {
       long heapBytes = countHeapBytes(filter, files);
-      if (heapBytes == 0 || heapBytes <= freeBytes - reservedBytes) {
+      if (heapBytes == 0 ? takesFile.test(filter) : heapBytes <= freeBytes - reservedBytes) {
         selected.addRequestedFilters(filter);
         freeBytes -= heapBytes;
       }
@@ -385,6 +392,52 @@ final class SummaryStore {
         files,
         entry.peer,
         key -> recordMissingFilter(entry, key, isSnapshot));
+  }
+
+  /** A replica also lists the filters that other coordinators have requested. */
+  private static Predicate<SummaryProto.Outline.Filter> createFileSelector(
+      Entry entry, @Nullable FilterDirectory files) {
+    if (files == null || !files.isHalfFull()) {
+      return _ -> true;
+    }
+    Set<FilterDefinition> stored = files.listFilters(entry.peer).keySet();
+    return filter -> {
+      FilterDefinition definition = FilterDefinition.decodeDefinition(filter.getDefinition());
+      return stored.contains(definition) || entry.demand.hasRequests(definition);
+    };
+  }
+
+  private void scheduleEviction(FilterDirectory files) {
+    if (!isEvictionScheduled && !transport.getEventLoop().isShuttingDown()) {
+      isEvictionScheduled = true;
+      Runnable check =
+          () -> {
+            if (files.isHalfFull()) {
+              runOnEventLoop(() -> evictUnusedFilters(files));
+            }
+          };
+      var _ =
+          transport
+              .getEventLoop()
+              .scheduleWithFixedDelay(
+                  () -> Thread.startVirtualThread(check),
+                  EVICTION_INTERVAL_MINUTES,
+                  EVICTION_INTERVAL_MINUTES,
+                  TimeUnit.MINUTES);
+    }
+  }
+
+  /** Skips the members whose summary is being fetched. */
+  private void evictUnusedFilters(FilterDirectory files) {
+    for (Entry entry : entries.values()) {
+      DataSummary summary = entry.countdown.get() > 0 ? entry.current : null;
+      Set<FilterDefinition> unused = summary == null ? Set.of() : summary.takeUnusedFilters();
+      if (summary != null && !unused.isEmpty()) {
+        replaceSummary(entry, summary.withoutFilters(unused));
+        entry.demand.resetCounts();
+        Thread.startVirtualThread(() -> files.deleteFilters(entry.peer, unused));
+      }
+    }
   }
 
   private static long countHeapBytes(
@@ -409,6 +462,9 @@ final class SummaryStore {
       deleteFiles(entry.peer::equals);
     }
     entry.mayHaveFiles = !isLive;
+    if (!isLive && directory != null) {
+      scheduleEviction(directory);
+    }
     DataSummary previous = entry.current;
     boolean isNew =
         summary != null

@@ -4,8 +4,10 @@ import static org.peerquery.wire.Messages.checkIndex;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -283,7 +285,7 @@ public final class DataSummary {
   }
 
   @Nullable SummaryFilter findFilter(FilterDefinition definition) {
-    return requested.filters.get(definition);
+    return markUsed(requested.filters.get(definition));
   }
 
   @Nullable BloomFilter findFilter(long key) {
@@ -292,7 +294,33 @@ public final class DataSummary {
         return filters[index];
       }
     }
-    return requested.filtersByColumn.get(key);
+    return markUsed(requested.filtersByColumn.get(key));
+  }
+
+  private static <T extends SummaryFilter> @Nullable T markUsed(@Nullable T filter) {
+    if (filter != null) {
+      filter.getWords().markUsed();
+    }
+    return filter;
+  }
+
+  /** Lists the requested filters in files that no test has used since the previous call. */
+  public Set<FilterDefinition> takeUnusedFilters() {
+    Set<FilterDefinition> unused = new HashSet<>();
+    requested.filters.forEach(
+        (definition, filter) -> {
+          if (!filter.getWords().clearUsed() && filter.getWords().findFile() != null) {
+            unused.add(definition);
+          }
+        });
+    return unused;
+  }
+
+  /** Omits the requested filters that have one of {@code definitions}. */
+  public DataSummary withoutFilters(Set<FilterDefinition> definitions) {
+    Map<FilterDefinition, SummaryFilter> kept = new LinkedHashMap<>(requested.filters);
+    kept.keySet().removeAll(definitions);
+    return withRequested(Requested.NONE).withFilters(kept).withBuilding(isBuilding());
   }
 
   /** Returns the definition of the filter of the column with {@code key}. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of a coordinator's large filters, one for each. No file is synced or trusted: one of an
- * earlier process only supplies the blocks that have the hashes in a member's outline. Thread-safe.
- * All methods block.
+ * earlier process only supplies the blocks that have the hashes in a member's outline. The files
+ * take at most as much of the disk as they leave available. Thread-safe. All methods block.
  */
 public final class FilterDirectory {
   private static final String SUFFIX = ".filter";
@@ -37,6 +38,9 @@ public final class FilterDirectory {
 
   /** The final sizes of the files that are being written. */
   private final AtomicLong reservedBytes = new AtomicLong();
+
+  /** The sizes of the files in {@link #filtersByMember}. Guarded by {@code this}. */
+  private long storedBytes;
 
   /** By member, its complete files. Null until the directory is first read. */
   private @Nullable Map<String, Map<FilterDefinition, FilterWords>> filtersByMember;
@@ -57,11 +61,15 @@ public final class FilterDirectory {
     return Map.copyOf(loadFilters().getOrDefault(member, Map.of()));
   }
 
+  /** Returns whether the files have half of their limit, so that only used ones should stay. */
+  public synchronized boolean isHalfFull() {
+    return !loadFilters().isEmpty() && 3 * storedBytes > availableBytes.getAsLong();
+  }
+
   /**
    * The caller passes the finished words to {@link #replaceFilters} or {@link #deleteFiles}.
    *
-   * @throws IOException also if the file, with the unfinished ones, would use the {@link
-   *     DiskReserve}
+   * @throws IOException also if the file, with the unfinished ones, would exceed the limit
    */
   FilterWriter createWriter(String member, FilterDefinition definition, int wordCount)
       throws IOException {
@@ -75,10 +83,10 @@ public final class FilterDirectory {
     long byteCount = (long) wordCount * Long.BYTES;
     long requiredBytes = reservedBytes.addAndGet(byteCount);
     try {
-      if (requiredBytes > availableBytes.getAsLong()) {
+      if (getStoredBytes() + requiredBytes > availableBytes.getAsLong() - requiredBytes) {
         throw new IOException(
-            "a filter of %d bytes would leave less than %d bytes free in %s"
-                .formatted(byteCount, DiskReserve.RESERVE_BYTES, directory));
+            "with a filter of %d bytes, %s would take more of its disk than it leaves available"
+                .formatted(byteCount, directory));
       }
       return FilterWriter.createFileWriter(
           directory.resolve(UUID.randomUUID() + SUFFIX),
@@ -102,6 +110,7 @@ public final class FilterDirectory {
     synchronized (this) {
       dropped = new ArrayList<>(listFilters(member).values());
       loadFilters().compute(member, (_, _) -> kept.isEmpty() ? null : kept);
+      storedBytes += countBytes(kept.values()) - countBytes(dropped);
     }
     dropped.removeAll(kept.values());
     deleteFiles(dropped);
@@ -116,11 +125,26 @@ public final class FilterDirectory {
     members.stream().filter(selector).forEach(member -> replaceFilters(member, Map.of()));
   }
 
+  /** Deletes the files of {@code member} that have one of {@code definitions}. */
+  public synchronized void deleteFilters(String member, Set<FilterDefinition> definitions) {
+    Map<FilterDefinition, FilterWords> kept = new HashMap<>(listFilters(member));
+    kept.keySet().removeAll(definitions);
+    replaceFilters(member, kept);
+  }
+
   static void deleteFiles(Collection<FilterWords> filters) {
     filters.stream()
         .map(FilterWords::findFile)
         .filter(Objects::nonNull)
         .forEach(FilterDirectory::deleteFile);
+  }
+
+  private synchronized long getStoredBytes() {
+    return loadFilters().isEmpty() ? 0 : storedBytes;
+  }
+
+  private static long countBytes(Collection<FilterWords> filters) {
+    return filters.stream().mapToLong(FilterWords::getByteCount).sum();
   }
 
   private Map<String, Map<FilterDefinition, FilterWords>> loadFilters() {
@@ -137,6 +161,7 @@ public final class FilterDirectory {
       } catch (IOException | DirectoryIteratorException e) {
         LoggerFactory.getLogger(FilterDirectory.class).debug("No filters in {}", directory, e);
       }
+      storedBytes = loaded.values().stream().mapToLong(each -> countBytes(each.values())).sum();
     }
     return loaded;
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.connector.sqlite.CLibrary;
 import org.peerquery.wire.Messages;
 
-/** The big-endian 64-bit words of one filter, on the heap or in a mapped file. Immutable. */
+/** The immutable big-endian 64-bit words of one filter, on the heap or in a mapped file. */
 public final class FilterWords {
   /** The unit of a {@link SummaryTransfer}. It is part of the protocol, as its hash is. */
   static final int BLOCK_WORDS = 256;
@@ -24,6 +24,9 @@ public final class FilterWords {
   private final int wordCount;
   private final @Nullable Path file;
   private volatile long @Nullable [] blockHashes;
+
+  /** Unsynchronized, since a lost update only evicts a file earlier or later. */
+  private boolean isUsed = true;
 
   /** Takes ownership of {@code bytes}. {@code file} is null unless they map one that has a name. */
   FilterWords(ByteBuffer bytes, @Nullable Path file, long @Nullable [] blockHashes) {
@@ -51,6 +54,19 @@ public final class FilterWords {
       throw Messages.createError("invalid value filter length of " + wordCount + " words");
     }
     return wordCount;
+  }
+
+  void markUsed() {
+    if (!isUsed) {
+      isUsed = true;
+    }
+  }
+
+  /** Returns whether the words are new or were marked since the previous call. */
+  boolean clearUsed() {
+    boolean wasUsed = isUsed;
+    isUsed = false;
+    return wasUsed;
   }
 
   long getWord(int index) {

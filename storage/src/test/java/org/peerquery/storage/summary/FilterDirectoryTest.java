@@ -5,15 +5,19 @@ import static org.peerquery.storage.summary.DataSummaryTest.assertSameFilters;
 import static org.peerquery.storage.summary.DataSummaryTest.createNumberSummary;
 import static org.peerquery.storage.summary.DataSummaryTest.runTransfer;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.record.FilterDefinition;
 
 /** Each transfer uses a new {@link FilterDirectory}, as a restarted coordinator does. */
 class FilterDirectoryTest {
@@ -86,8 +90,9 @@ class FilterDirectoryTest {
   }
 
   @Test
-  void filterThatWouldUseTheDiskReserveIsLeftOutUntilAnUnfinishedFileIsClosed() throws IOException {
-    FilterDirectory files = new FilterDirectory(directory, BEFORE::getByteCount);
+  void filterAboveHalfOfTheAvailableSpaceIsLeftOutUntilAnUnfinishedFileIsClosed()
+      throws IOException {
+    FilterDirectory files = new FilterDirectory(directory, () -> 2 * BEFORE.getByteCount());
     try (SummaryTransfer unfinished = startTransfer(BEFORE, files);
         SummaryTransfer refused = startTransfer(BEFORE, files)) {
       assertThat(unfinished.listNextBlocks()).isNotEmpty();
@@ -99,6 +104,49 @@ class FilterDirectoryTest {
     try (SummaryTransfer transfer = startTransfer(BEFORE, files)) {
       runTransfer(transfer, BEFORE);
       assertSameFilters(transfer.finishSummary(), BEFORE);
+    }
+  }
+
+  @Test
+  void unusedFilterIsEvictedAndMakesRoomForAnother() throws IOException {
+    List<FilterDefinition> definitions =
+        IntStream.range(0, 3).mapToObj(table -> FilterDefinition.ofColumn(table + 1, 0)).toList();
+    BloomFilter filter = BEFORE.findFilter(DataSummary.createKey(0, 0));
+    DataSummary twoFilters =
+        createNumberSummary(1)
+            .withFilter(definitions.get(0), filter)
+            .withFilter(definitions.get(1), filter);
+    DataSummary threeFilters = twoFilters.withFilter(definitions.get(2), filter);
+    long diskBytes = 5L * filter.getWords().getByteCount();
+    FilterDirectory files =
+        new FilterDirectory(
+            directory,
+            () ->
+                diskBytes
+                    - Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum());
+    assertThat(files.isHalfFull()).isFalse();
+    DataSummary copy = finishCopy(threeFilters, finishCopy(twoFilters, null, files), files);
+    assertThat(copy.hasFilter(definitions.get(2))).isFalse();
+    assertThat(files.isHalfFull()).isTrue();
+
+    assertThat(copy.takeUnusedFilters()).isEmpty();
+    assertThat(copy.hasFilter(definitions.get(0))).isTrue();
+    Set<FilterDefinition> unused = copy.takeUnusedFilters();
+    assertThat(unused).containsExactly(definitions.get(1));
+    files.deleteFilters("bonn", unused);
+    assertThat(listFiles()).hasSize(1);
+
+    copy = finishCopy(threeFilters.withoutFilters(unused), copy.withoutFilters(unused), files);
+    assertThat(definitions.stream().map(copy::hasFilter)).containsExactly(true, false, true);
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  private static DataSummary finishCopy(
+      DataSummary source, DataSummary base, FilterDirectory files) {
+    try (SummaryTransfer transfer =
+        new SummaryTransfer(SummaryTransfer.createOutline(source), base, files, "bonn", _ -> {})) {
+      runTransfer(transfer, source);
+      return transfer.finishSummary();
     }
   }
 
