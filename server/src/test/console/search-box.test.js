@@ -145,3 +145,29 @@ search_box: {table: part, public: true}
     await saveScreenshot(page, "ancestors");
   }
 });
+
+test("the user picks an authority id and a spelling that has none", async (context) => {
+  await demo.executeSql(
+    "prague",
+    `CREATE TABLE stored_letter (id INTEGER PRIMARY KEY, title TEXT, sender TEXT, sender_gnd TEXT);
+     INSERT INTO stored_letter VALUES (1, 'Ode', 'Mieg, J. F.', '117'), (2, 'Essay', 'Mieg, Johann', '117'),
+       (3, 'Sermon', 'Mieg, Johann', '129'), (4, 'Note', 'Mieg', NULL);`,
+  );
+  await demo.extendSettings(
+    "prague",
+    `views: {sent_letter: 'SELECT id, title, sender, sender_gnd FROM stored_letter'}
+primary_keys: {sent_letter: id}
+search_box: {table: sent_letter}
+`,
+  );
+  const page = await openMember(context, "prague");
+  await searchText(page, "mieg");
+  await waitForHeading(page, "4 records");
+  const ids = page.getByRole("group", { name: "Authority ids" });
+  assert.deepEqual(await ids.locator("b").allTextContents(), ["2", "1"]);
+  await ids.getByLabel("117").check();
+  await page.locator('.choices input[value="Mieg"]').check();
+  await findButton(page, "Show the records of the checked entries").click();
+  await page.getByRole("heading", { name: /^3 records/ }).waitFor();
+  assert.deepEqual((await readColumn(page, 0)).sort(), ["Essay", "Note", "Ode"]);
+});
