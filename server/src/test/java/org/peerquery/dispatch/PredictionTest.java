@@ -141,8 +141,8 @@ class PredictionTest {
   }
 
   @Test
-  void resultsOfAPeerWithAViewAreNotCached() throws Exception {
-    startNetwork(TABLES_ONLY + "\nviews: {recent: SELECT name FROM person}");
+  void resultsOfAPeerWithAVolatileViewAreNotCached() throws Exception {
+    startNetwork(TABLES_ONLY + "\nviews: {recent: SELECT name FROM person WHERE unixepoch() > 0}");
     for (int count = 0; count < 3; count++) {
       assertThat(isPredicted("Kant", createResult("Kant"))).isFalse();
     }

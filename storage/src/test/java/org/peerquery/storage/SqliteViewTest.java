@@ -7,10 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.model.Table;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
 
 /** The stored views of an SQLite file, and those of {@code peer.yaml}. */
 class SqliteViewTest {
@@ -37,6 +39,40 @@ class SqliteViewTest {
         .singleElement()
         .asString()
         .contains("no such column: restricted");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT title FROM letter WHERE id % 50 <> 0; false
+          SELECT title FROM letter WHERE UPPER(title) || substr(day, 1, 4) LIKE 'a%'; false
+          SELECT day FROM letter GROUP BY day HAVING count(*) > 1; false
+          SELECT title FROM letter WHERE day < DATE('now'); true
+          SELECT title FROM letter WHERE day < CURRENT_DATE; true
+          SELECT title FROM letter WHERE julianday(day) > 0; true
+          SELECT title FROM letter WHERE id IN (SELECT id FROM released); true
+          SELECT title FROM letter ORDER BY random() LIMIT 1; true
+          SELECT day FROM letter GROUP BY day HAVING max(changes()) = 0; true
+          SELECT title FROM letter WHERE title IN (SELECT name FROM pragma_table_list); true
+          """)
+  void viewIsVolatileIfItsRowsCanChangeWithoutACommit(String viewSql, boolean expected)
+      throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT, day TEXT);
+            CREATE VIEW released AS SELECT id FROM letter WHERE day < strftime('%Y');
+            CREATE VIEW stored AS\s"""
+                + viewSql,
+            "tables: [stored]\nviews:\n  configured: |\n    " + viewSql);
+
+    assertThat(catalog.getSchema().tables())
+        .extracting(PublishedTable::isVolatile)
+        .containsExactly(expected, expected);
   }
 
   @Test
