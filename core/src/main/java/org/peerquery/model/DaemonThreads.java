@@ -16,11 +16,19 @@ import java.util.function.Supplier;
  * OutOfMemoryError} that {@code -XX:+ExitOnOutOfMemoryError} does not cover.
  */
 public final class DaemonThreads {
+  /** Parsing and planning recurse over the terms of a query. */
+  private static final long QUERY_STACK_BYTES = 8 << 20;
+
   private DaemonThreads() {}
 
   /** Returns a builder of threads that their owner replaces, whose failure is only logged. */
   public static Thread.Builder.OfPlatform createReplaceableBuilder() {
     return Thread.ofPlatform().daemon().uncaughtExceptionHandler(DaemonThreads::printFailure);
+  }
+
+  /** Like {@link #createReplaceableBuilder}, for threads that plan or execute queries. */
+  public static Thread.Builder.OfPlatform createQueryBuilder(String namePrefix) {
+    return createReplaceableBuilder().name(namePrefix, 1).stackSize(QUERY_STACK_BYTES);
   }
 
   /** Returns a pool whose threads are all running, so that no task has to start one. */

@@ -1,5 +1,6 @@
 package org.peerquery.model;
 
+import java.util.Collections;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,10 @@ public record Manifests(long dataVersion, Map<String, Manifest> byMember) {
   public static final Manifests EMPTY = new Manifests(0, Map.of());
 
   public Manifests {
-    byMember = Map.copyOf(byMember);
+    // Each query looks up hundreds of members. Interned names are equal without reading them.
+    Map<String, Manifest> interned = HashMap.newHashMap(byMember.size());
+    byMember.forEach((member, manifest) -> interned.put(member.intern(), manifest));
+    byMember = Collections.unmodifiableMap(interned);
   }
 
   /** Returns null unless {@code member} is a snapshot member. */

@@ -12,7 +12,7 @@ import org.peerquery.rewrite.search.SearchContext;
  * share a few slots, so that a cached plan retains no context. Thread-safe.
  */
 final class ContextSlot {
-  private static final int SLOT_COUNT = 32;
+  private static final int SLOT_COUNT = 64;
 
   private record Entry(ContextSlot owner, SoftReference<SearchContext> context) {}
 
@@ -20,16 +20,21 @@ final class ContextSlot {
       new AtomicReferenceArray<>(SLOT_COUNT);
   private static final AtomicInteger NEXT_INDEX = new AtomicInteger();
 
-  private final int index = Math.floorMod(NEXT_INDEX.getAndIncrement(), SLOT_COUNT);
+  private final int firstIndex = NEXT_INDEX.getAndIncrement();
 
   /** Removes and returns the last context that was put, unless another plan has replaced it. */
   @Nullable SearchContext takeContext() {
-    Entry entry = ENTRIES.getAndSet(index, null);
+    Entry entry = ENTRIES.getAndSet(computeIndex(), null);
     return entry != null && entry.owner().equals(this) ? entry.context().get() : null;
   }
 
   void putContext(SearchContext context) {
     context.discardTables();
-    ENTRIES.set(index, new Entry(this, new SoftReference<>(context)));
+    ENTRIES.set(computeIndex(), new Entry(this, new SoftReference<>(context)));
+  }
+
+  /** The threads that share a query's members each have their own context. */
+  private int computeIndex() {
+    return Math.floorMod(firstIndex + 7 * Thread.currentThread().threadId(), SLOT_COUNT);
   }
 }

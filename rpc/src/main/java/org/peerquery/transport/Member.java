@@ -36,6 +36,7 @@ public record Member(
   private static final int PORT_COUNT = 65_536;
 
   public Member {
+    name = name.intern();
     roles = Set.copyOf(roles);
     approvedRoles = Set.copyOf(approvedRoles);
   }

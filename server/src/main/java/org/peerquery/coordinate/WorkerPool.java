@@ -15,7 +15,6 @@ import org.peerquery.model.DaemonThreads;
  * until the new thread has had a core, so a separate thread starts the workers.
  */
 final class WorkerPool implements Executor, AutoCloseable {
-  private static final long STACK_BYTES = 8 << 20;
   private static final long RETRY_INTERVAL_MILLIS = 100;
 
   private final SynchronousQueue<Runnable> idleWorkerQueue = new SynchronousQueue<>();
@@ -24,7 +23,7 @@ final class WorkerPool implements Executor, AutoCloseable {
 
   WorkerPool() {
     this(
-        DaemonThreads.createReplaceableBuilder().name("query-", 1).stackSize(STACK_BYTES).factory(),
+        DaemonThreads.createQueryBuilder("query-").factory(),
         DaemonThreads.createReplaceableBuilder().name("query-starter").factory());
   }
 

@@ -27,7 +27,6 @@ record Dispatch(
     SummaryStore summaries,
     Map<String, Layout> layouts,
     Selection selection,
-    RequestScreen screen,
     RequestHeader header,
     ResultCollector collector,
     DispatchCounters counters) {

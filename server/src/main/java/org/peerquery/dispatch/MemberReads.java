@@ -1,5 +1,10 @@
 package org.peerquery.dispatch;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Manifests;
+import org.peerquery.record.KeyEncoder;
+import org.peerquery.storage.summary.RequestScreen;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,8 +22,8 @@ import org.peerquery.storage.summary.DataSummary;
 
 /**
  * Obtains each member's result in one dispatch: from its summary, from its records, or else by
- * sending its subquery. It screens on the dispatching thread, and is then confined to the event
- * loop.
+ * sending its subquery. It screens in a {@link SharedLoop}, under the monitor of this object where
+ * results meet, and is then confined to the event loop.
  *
  * <p>A manifest fixes the state of a snapshot member. A live member's result that follows from a
  * summary or from cached records is <i>predicted</i>. It counts once the {@link SummaryChecker} has
@@ -37,8 +42,8 @@ final class MemberReads {
   private final List<MemberRead> subqueryReads = new ArrayList<>();
   private final List<MemberRequest> firstRequests = new ArrayList<>();
   private final Predictions predictions;
-  private int liveCount;
-  private int confirmedCount;
+  private final AtomicInteger liveCount = new AtomicInteger();
+  private final AtomicInteger confirmedCount = new AtomicInteger();
 
   MemberReads(Dispatch dispatch, SummaryChecker checker, RecordCache cache, TableCopier copier) {
     this.dispatch = dispatch;
@@ -50,8 +55,38 @@ final class MemberReads {
     this.predictions = new Predictions(checker, collector, startNanos, this::handleMismatch);
   }
 
-  /** {@code manifest} is null if the peer of {@code subquery} is live. */
-  void screenSubquery(int index, PeerSubquery subquery, @Nullable Manifest manifest) {
+  /** Ends early at the deadline, or once the results exceed their memory. */
+  void screenSubqueries(List<PeerSubquery> subqueries, Manifests manifests) {
+    Deadline deadline = dispatch.header().deadline();
+    new SharedLoop(
+            subqueries.size(),
+            deadline,
+            () -> {
+              RequestScreen screen = new RequestScreen(dispatch.selection().filters());
+              KeyEncoder encoder = new KeyEncoder();
+              return index -> {
+                if (deadline.isExpired() || collector.isFinished()) {
+                  return false;
+                }
+                PeerSubquery subquery = subqueries.get(index);
+                Manifest manifest = manifests.findSnapshotManifest(subquery.peer());
+                MemberRead read = screenSubquery(index, subquery, manifest, screen);
+                if (read != null && !recordReads.addRead(read, screen, encoder)) {
+                  addSubqueryRead(read);
+                }
+                return true;
+              };
+            })
+        .runLoop();
+  }
+
+  /**
+   * Returns null if the member's summary gives the result.
+   *
+   * @param manifest null if the peer of {@code subquery} is live
+   */
+  private @Nullable MemberRead screenSubquery(
+      int index, PeerSubquery subquery, @Nullable Manifest manifest, RequestScreen screen) {
     Selection selection = dispatch.selection();
     String peer = subquery.peer();
     // A peer counts the requests of a shared snapshot, so it must receive each.
@@ -60,12 +95,12 @@ final class MemberReads {
     SummaryChecker.Entry entry =
         manifest == null && summary != null ? checker.getEntry(peer, startNanos) : null;
     if (manifest == null) {
-      liveCount++;
+      liveCount.incrementAndGet();
       SummaryChecker.Observation observation =
           entry == null ? null : entry.findObservation(startNanos);
       if (summary != null && observation != null && observation.failure() == null) {
         isConfirmed = observation.summaryId() == summary.getId();
-        confirmedCount += isConfirmed ? 1 : 0;
+        confirmedCount.addAndGet(isConfirmed ? 1 : 0);
         if (!isConfirmed) {
           markOutdated(peer, summary);
           summary = null;
@@ -77,25 +112,28 @@ final class MemberReads {
     List<Selection.Filter> filters =
         summary == null
             ? selection.filters()
-            : dispatch.screen().narrowFilters(subquery.body(), summary);
+            : screen.narrowFilters(subquery.body(), summary);
     if (filters == null) {
       SubqueryResult empty = Objects.requireNonNull(summary).getEmptyResult();
-      if (isConfirmed) {
-        collector.presetResult(index, empty);
-      } else {
-        predictions.addResult(index, subquery, summary, Objects.requireNonNull(entry), empty);
+      synchronized (this) {
+        if (isConfirmed) {
+          collector.presetResult(index, empty);
+        } else {
+          predictions.addResult(index, subquery, summary, Objects.requireNonNull(entry), empty);
+        }
       }
-      return;
+      return null;
     }
     dispatch.counters().candidates.increment();
-    MemberRead read = new MemberRead(index, subquery, manifest, summary, filters, isConfirmed);
-    if (selection.snapshot() != null || !recordReads.addRead(read)) {
-      subqueryReads.add(read);
-    }
+    return new MemberRead(index, subquery, manifest, summary, filters, isConfirmed);
+  }
+
+  private synchronized void addSubqueryRead(MemberRead read) {
+    subqueryReads.add(read);
   }
 
   /** Receives a result that needed no request, during the screening. */
-  void presetResult(MemberRead read, SubqueryResult result) {
+  synchronized void presetResult(MemberRead read, SubqueryResult result) {
     if (!collector.reserveRows(result)) {
       return;
     }
@@ -123,7 +161,7 @@ final class MemberReads {
     collector.addCancellation(scope::close);
     // A later round, a repetition, or a round after slow planning has seen a batch pass.
     Priority livePriority =
-        2 * confirmedCount > liveCount || dispatch.selection().snapshot() != null
+        2 * confirmedCount.get() > liveCount.get() || dispatch.selection().snapshot() != null
             ? Priority.URGENT
             : Priority.BATCHED;
     scope.sendRequests(firstRequests, livePriority);

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.storage.summary.RequestScreen;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +39,7 @@ import org.peerquery.storage.summary.FetchScreen;
 
 /**
  * Computes the results of one dispatch from the members' records, which are cached or fetched. It
- * reads the cache on the dispatching thread, and is then confined to the event loop, on which it
+ * reads the cache on the screening threads, and is then confined to the event loop, on which it
  * evaluates nothing.
  */
 final class RecordReads {
@@ -164,7 +165,6 @@ final class RecordReads {
   private final List<Read> incompleteReads = new ArrayList<>();
   private final List<BoundedRead> boundedReads = new ArrayList<>();
   private final List<Fetch> fetchesToSend = new ArrayList<>();
-  private final KeyEncoder keyEncoder = new KeyEncoder();
   private final @Nullable PageBound pageBound;
   private final int maxRowLimit;
   private int rowLimit;
@@ -187,26 +187,31 @@ final class RecordReads {
     this.collector = dispatch.collector();
   }
 
-  /** Returns false if {@code member} needs its subquery. Otherwise the result will follow. */
-  boolean addRead(MemberRead member) {
-    RecordCache.State state = findState(member);
+  /**
+   * Returns false if {@code member} needs its subquery. Otherwise the result will follow.
+   * Thread-safe, if each thread has its own {@code screen} and {@code encoder}.
+   */
+  boolean addRead(MemberRead member, RequestScreen screen, KeyEncoder encoder) {
+    RecordCache.State state = dispatch.selection().snapshot() == null ? findState(member) : null;
     // A fetch reads more than the subquery, which only a cache repays.
     RecordPlan plan = state == null ? null : RecordBody.findRecordPlan(member.subquery());
     List<RecordFetch> fetches =
         plan == null
             ? null
-            : dispatch.screen().listFetches(plan, member.filters(), member.summary());
+            : screen.listFetches(plan, member.filters(), member.summary());
     if (state == null || plan == null || fetches == null) {
       return false;
     }
     Read read = new Read(member, plan, fetches, state);
     findCopiedRecords(read);
-    SubqueryResult.Cutoff cutoff = read.missingCount == 0 ? null : screenFetches(read);
+    SubqueryResult.Cutoff cutoff = read.missingCount == 0 ? null : screenFetches(read, screen);
     if (cutoff != null && read.missingCount > 0) {
-      boundedReads.add(new BoundedRead(read, cutoff));
+      synchronized (this) {
+        boundedReads.add(new BoundedRead(read, cutoff));
+      }
       return true;
     }
-    findRecords(read);
+    findRecords(read, encoder);
     return finishOrQueueRead(read);
   }
 
@@ -214,7 +219,7 @@ final class RecordReads {
    * Sets the records of the fetches that the member's filters show to be empty. Returns a bound on
    * the first sort value of the others if the selection is a first page, and the filters give one.
    */
-  private SubqueryResult.@Nullable Cutoff screenFetches(Read read) {
+  private SubqueryResult.@Nullable Cutoff screenFetches(Read read, RequestScreen request) {
     DataSummary summary = read.member.summary();
     if (summary == null) {
       return null;
@@ -227,7 +232,7 @@ final class RecordReads {
         continue;
       }
       FetchScreen screen =
-          new FetchScreen(dispatch.screen(), summary, read.plan, read.fetches.get(index));
+          new FetchScreen(request, summary, read.plan, read.fetches.get(index));
       read.screens[index] = screen;
       SubqueryResult bound =
           pageBound == null ? null : screen.boundValues(pageBound.getKey(), read.member.filters());
@@ -262,12 +267,13 @@ final class RecordReads {
         read.misses.forEach(miss -> recordAvoidableMiss(miss, FetchScreen::listMissingDateFilters));
       }
     }
+    KeyEncoder encoder = new KeyEncoder();
     int valuedMissCount = unboundedMissCount;
     for (BoundedRead bounded : boundedReads) {
       Read read = bounded.read;
       boolean isDeferred = bound.excludesCutoff(bounded.cutoff);
       if (!isDeferred) {
-        findRecords(read);
+        findRecords(read, encoder);
         // Rows without a sort value follow those of all other members.
         int missCount =
             bounded.cutoff.nextValue() == null
@@ -300,7 +306,9 @@ final class RecordReads {
   /** Returns false if the member needs its subquery. */
   private boolean finishOrQueueRead(Read read) {
     if (read.missingCount > 0) {
-      incompleteReads.add(read);
+      synchronized (this) {
+ incompleteReads.add(read);
+}
       return true;
     }
     SubqueryResult result = read.evaluateRecords();
@@ -411,19 +419,19 @@ final class RecordReads {
   }
 
   /** Looks up the records that {@code read} lacks, and adds a miss for each that is not cached. */
-  private void findRecords(Read read) {
+  private void findRecords(Read read, KeyEncoder encoder) {
     for (int index = 0; index < read.fetches.size(); index++) {
       if (read.recordSets[index] == null) {
-        findRecords(read, index);
+        findRecords(read, index, encoder);
       }
     }
   }
 
-  private void findRecords(Read read, int fetchIndex) {
+  private void findRecords(Read read, int fetchIndex, KeyEncoder encoder) {
     RecordFetch fetch = read.fetches.get(fetchIndex);
-    RecordKey key = new RecordKey(read.state, fetch.createKey(keyEncoder));
+    RecordKey key = new RecordKey(read.state, fetch.createKey(encoder));
     if (!read.offerEntry(fetchIndex, cache.findEntry(key))) {
-      RecordSet wider = cache.findWiderRecords(read.state, fetch, keyEncoder);
+      RecordSet wider = cache.findWiderRecords(read.state, fetch, encoder);
       if (wider == null) {
         read.misses.add(new Miss(read, fetchIndex, key, fetch.createRequest()));
       } else {

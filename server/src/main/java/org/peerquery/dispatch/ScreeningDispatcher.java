@@ -129,19 +129,13 @@ record ScreeningDispatcher(
             summaries,
             layouts,
             selection,
-            new RequestScreen(selection.filters()),
             RequestHeader.encodeHeader(asker, selection, deadline),
             collector,
             counters);
     counters.planned.add(subqueries.size());
     MemberReads reads = new MemberReads(dispatch, checker, records, copier);
     try {
-      for (int index = 0;
-          index < subqueries.size() && !deadline.isExpired() && !collector.isFinished();
-          index++) {
-        PeerSubquery subquery = subqueries.get(index);
-        reads.screenSubquery(index, subquery, manifests.findSnapshotManifest(subquery.peer()));
-      }
+      reads.screenSubqueries(subqueries, manifests);
       if (!collector.isFinished()) {
         reads.prepareRequests();
       }

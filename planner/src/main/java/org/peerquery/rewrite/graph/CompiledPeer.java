@@ -50,7 +50,7 @@ public final class CompiledPeer {
   private final RecordFactors recordFactors;
 
   CompiledPeer(String name, Layout publishedLayout, ConversionTable conversions) {
-    this.name = name;
+    this.name = name.intern();
     layout = KeyedLayout.of(publishedLayout);
     layoutFingerprint = publishedLayout.computeFingerprint();
     codes = MappingCodes.listCodes(publishedLayout);
