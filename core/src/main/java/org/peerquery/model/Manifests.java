@@ -1,7 +1,7 @@
 package org.peerquery.model;
 
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

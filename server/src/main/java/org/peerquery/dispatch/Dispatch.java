@@ -9,7 +9,6 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Layout;
 import org.peerquery.storage.summary.DataSummary;
-import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * What the reads of one dispatch share.

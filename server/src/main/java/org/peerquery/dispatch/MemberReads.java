@@ -1,24 +1,24 @@
 package org.peerquery.dispatch;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.peerquery.model.Deadline;
-import org.peerquery.model.Manifests;
-import org.peerquery.record.KeyEncoder;
-import org.peerquery.storage.summary.RequestScreen;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.record.KeyEncoder;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * Obtains each member's result in one dispatch: from its summary, from its records, or else by
@@ -110,9 +110,7 @@ final class MemberReads {
       summary = null;
     }
     List<Selection.Filter> filters =
-        summary == null
-            ? selection.filters()
-            : screen.narrowFilters(subquery.body(), summary);
+        summary == null ? selection.filters() : screen.narrowFilters(subquery.body(), summary);
     if (filters == null) {
       SubqueryResult empty = Objects.requireNonNull(summary).getEmptyResult();
       synchronized (this) {

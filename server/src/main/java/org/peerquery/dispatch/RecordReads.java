@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.storage.summary.RequestScreen;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +35,7 @@ import org.peerquery.storage.operator.PageBound;
 import org.peerquery.storage.operator.RecordEvaluation;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.FetchScreen;
+import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * Computes the results of one dispatch from the members' records, which are cached or fetched. It
@@ -196,9 +196,7 @@ final class RecordReads {
     // A fetch reads more than the subquery, which only a cache repays.
     RecordPlan plan = state == null ? null : RecordBody.findRecordPlan(member.subquery());
     List<RecordFetch> fetches =
-        plan == null
-            ? null
-            : screen.listFetches(plan, member.filters(), member.summary());
+        plan == null ? null : screen.listFetches(plan, member.filters(), member.summary());
     if (state == null || plan == null || fetches == null) {
       return false;
     }
@@ -231,8 +229,7 @@ final class RecordReads {
         isBounded = false;
         continue;
       }
-      FetchScreen screen =
-          new FetchScreen(request, summary, read.plan, read.fetches.get(index));
+      FetchScreen screen = new FetchScreen(request, summary, read.plan, read.fetches.get(index));
       read.screens[index] = screen;
       SubqueryResult bound =
           pageBound == null ? null : screen.boundValues(pageBound.getKey(), read.member.filters());
@@ -307,8 +304,8 @@ final class RecordReads {
   private boolean finishOrQueueRead(Read read) {
     if (read.missingCount > 0) {
       synchronized (this) {
- incompleteReads.add(read);
-}
+        incompleteReads.add(read);
+      }
       return true;
     }
     SubqueryResult result = read.evaluateRecords();

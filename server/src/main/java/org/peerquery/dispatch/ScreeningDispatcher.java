@@ -12,7 +12,6 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * Screens each member by its summary, and answers for the others from their records where it can.

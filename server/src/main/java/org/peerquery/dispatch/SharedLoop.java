@@ -22,7 +22,7 @@ import org.peerquery.model.EvaluationMeter;
  * once.
  */
 final class SharedLoop {
-  private static final long SOLO_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+  private static final long SOLO_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int MAX_HELPER_COUNT = 3;
   private static final int MIN_INDEXES_PER_HELPER = 8;
   private static final int MAX_THREAD_COUNT = Runtime.getRuntime().availableProcessors() / 2;
