@@ -29,6 +29,9 @@ final class GoalFamily {
   /** The threshold for a further wide search is the last one's cost divided by this. */
   private static final int THRESHOLD_DIVISOR = 3;
 
+  /** Multiplies the threshold while queries bring new cells. */
+  private static final int NEW_CELL_FACTOR = 3;
+
   // How many times the cost of the direct searches a wide one may take.
   private static final int MAX_REWRITING_FACTOR = 32;
   private static final int MAX_CPU_FACTOR = 12;
@@ -176,8 +179,8 @@ final class GoalFamily {
     if (savedCount >= 0) {
       addCells(missedCells, cells);
     }
-    if (isSearching
-        || (edgeCount > 0 && (hasNewCell || missedRewritingCount < evictionFactor * threshold))) {
+    long dueCount = evictionFactor * threshold * (hasNewCell ? NEW_CELL_FACTOR : 1);
+    if (isSearching || (edgeCount > 0 && missedRewritingCount < dueCount)) {
       return false;
     }
     int cellCount = listCells().size();

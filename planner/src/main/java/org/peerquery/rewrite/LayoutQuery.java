@@ -101,12 +101,12 @@ final class LayoutQuery {
       if (key.tableIndex() == table && !path.contains(target.tableIndex())) {
         addJoin(fromIndex, key, target, null, path);
       } else if (target.tableIndex() == table && path.size() == 1) {
-        ColumnId roleColumn = usage.findRoleColumn(key.tableIndex());
-        if (roleColumn == null) {
+        LayoutUsage.Roles roles = usage.findRoles(key.tableIndex());
+        if (roles == null) {
           addJoin(fromIndex, target, key, null, path);
         } else {
-          for (Object code : usage.getCodes(roleColumn)) {
-            addJoin(fromIndex, target, key, new Role(roleColumn, code), path);
+          for (Object code : roles.codes()) {
+            addJoin(fromIndex, target, key, new Role(roles.column(), code), path);
           }
         }
       }

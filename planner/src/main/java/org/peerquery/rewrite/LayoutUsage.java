@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,20 @@ final class LayoutUsage {
   /** A foreign key, and the column that it references. */
   record Reference(ColumnId key, ColumnId target) {}
 
+  /** The column by which queries select the rows of a child table, and its values. */
+  record Roles(ColumnId column, Set<Object> codes) {}
+
+  private record RemoteColumn(String peer, ColumnId column) {}
+
+  /** How many mappings away the roles are sought that a mapping copies. */
+  private static final int MAX_COPY_DEPTH = 2;
+
+  private static final int MAX_COPY_COUNT = 2;
+
+  /** A foreign key, a role and a value. The only value of a table, such as a language, is no role. */
+  private static final int MIN_ROLE_TABLE_WIDTH = 3;
+
+  private final MappingGraph graph;
   private final Layout layout;
 
   /** For each filled table, the mapping of each rule into it. */
@@ -37,22 +53,30 @@ final class LayoutUsage {
   private final Set<ColumnId> filledColumns = new HashSet<>();
 
   /** The literals that rules write to each column, or compare it with. */
-  private final Map<ColumnId, Set<Object>> codes = new HashMap<>();
+  private final Map<ColumnId, Set<Object>> literals = new LinkedHashMap<>();
+
+  /** The results of the code lists that fill each column. */
+  private final Map<ColumnId, Set<Object>> listedCodes = new LinkedHashMap<>();
+
+  /** For each column, those at neighbours that a rule copies it from or to. */
+  private final Map<ColumnId, Set<RemoteColumn>> copies = new LinkedHashMap<>();
 
   /** The sets of columns that get the same keys, or that a rule joins. */
   private final List<Set<ColumnId>> joinedColumns = new ArrayList<>();
 
   private final List<Reference> references = new ArrayList<>();
+  private final Map<Integer, Optional<Roles>> rolesByTable = new HashMap<>();
 
   LayoutUsage(MappingGraph graph, String peer) {
+    this.graph = graph;
     layout = graph.getLayout(peer);
     for (Mapping mapping : graph.mappings().values()) {
       if (mapping.target().equals(peer)) {
         Map<String, Set<ColumnId>> columnsByLabel = new LinkedHashMap<>();
-        mapping.rules().forEach(rule -> addHead(mapping.name(), rule, columnsByLabel));
+        mapping.rules().forEach(rule -> addHead(mapping, rule, columnsByLabel));
         joinedColumns.addAll(columnsByLabel.values());
       } else if (mapping.source().equals(peer)) {
-        mapping.rules().forEach(rule -> addBody(rule.select()));
+        mapping.rules().forEach(rule -> addBody(mapping, rule));
       }
     }
     ruleMappings.keySet().removeIf(this::isCodeTable);
@@ -71,8 +95,8 @@ final class LayoutUsage {
     return layout.tables().get(table).isCodeTable();
   }
 
-  private void addHead(String mapping, Rule rule, Map<String, Set<ColumnId>> columnsByLabel) {
-    ruleMappings.computeIfAbsent(rule.targetTableIndex(), _ -> new ArrayList<>()).add(mapping);
+  private void addHead(Mapping mapping, Rule rule, Map<String, Set<ColumnId>> columnsByLabel) {
+    ruleMappings.computeIfAbsent(rule.targetTableIndex(), _ -> new ArrayList<>()).add(mapping.name());
     List<Expression> cells = rule.select().outputs();
     for (int column = 0; column < cells.size(); column++) {
       ColumnId id = new ColumnId(rule.targetTableIndex(), column);
@@ -82,15 +106,29 @@ final class LayoutUsage {
       switch (cells.get(column)) {
         case Expression.MakeKey key ->
             columnsByLabel.computeIfAbsent(key.label(), _ -> new LinkedHashSet<>()).add(id);
-        case Expression.Literal literal -> addCode(id, literal.value());
+        case Expression.Literal literal -> addCode(literals, id, literal.value());
         case Expression.Call(ValueFunction.CodeList codeList, var _) ->
-            codeList.codes().forEach(code -> addCode(id, code.output()));
+            codeList.codes().forEach(code -> addCode(listedCodes, id, code.output()));
+        case Expression.ColumnRef source ->
+            addCopy(id, new RemoteColumn(mapping.source(), getColumn(rule.select(), source)));
         default -> {}
       }
     }
   }
 
-  private void addBody(Select select) {
+  private void addCopy(ColumnId column, RemoteColumn remote) {
+    copies.computeIfAbsent(column, _ -> new LinkedHashSet<>()).add(remote);
+  }
+
+  private void addBody(Mapping mapping, Rule rule) {
+    Select select = rule.select();
+    for (int column = 0; column < select.outputs().size(); column++) {
+      if (select.outputs().get(column) instanceof Expression.ColumnRef source) {
+        addCopy(
+            getColumn(select, source),
+            new RemoteColumn(mapping.target(), new ColumnId(rule.targetTableIndex(), column)));
+      }
+    }
     for (Condition condition : Conditions.listConjuncts(select)) {
       switch (condition) {
         case Condition.Equal(Expression.ColumnRef left, Expression.ColumnRef right) ->
@@ -98,9 +136,9 @@ final class LayoutUsage {
                 new LinkedHashSet<>(List.of(getColumn(select, left), getColumn(select, right))));
         case Condition.Compare(Expression.ColumnRef column, var operator, Object value)
             when operator == Condition.ComparisonOperator.EQUAL ->
-            addCode(getColumn(select, column), value);
+            addCode(literals, getColumn(select, column), value);
         case Condition.In(Expression.ColumnRef column, List<Object> values) ->
-            values.forEach(value -> addCode(getColumn(select, column), value));
+            values.forEach(value -> addCode(literals, getColumn(select, column), value));
         default -> {}
       }
     }
@@ -110,7 +148,7 @@ final class LayoutUsage {
     return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
   }
 
-  private void addCode(ColumnId column, @Nullable Object code) {
+  private static void addCode(Map<ColumnId, Set<Object>> codes, ColumnId column, @Nullable Object code) {
     if (code != null) {
       codes.computeIfAbsent(column, _ -> new LinkedHashSet<>()).add(code);
     }
@@ -153,15 +191,59 @@ final class LayoutUsage {
     return references;
   }
 
-  Set<Object> getCodes(ColumnId column) {
-    return codes.getOrDefault(column, Set.of());
+  /** Returns null if the rows of {@code table} seem to have no roles. */
+  @Nullable Roles findRoles(int table) {
+    return rolesByTable.computeIfAbsent(table, _ -> Optional.ofNullable(guessRoles(table))).orElse(null);
   }
 
-  /** Returns the column by which queries select the rows of a child table, such as a role. */
-  @Nullable ColumnId findRoleColumn(int table) {
-    return listColumns(table)
-        .filter(codes::containsKey)
-        .max(Comparator.comparingInt(column -> getCodes(column).size()))
+  private @Nullable Roles guessRoles(int table) {
+    Set<ColumnId> keys = references.stream().map(Reference::key).collect(Collectors.toSet());
+    long columnCount =
+        listColumns(table)
+            .filter(
+                id ->
+                    keys.contains(id)
+                        || !layout.getColumn(id).local()
+                        || layout.referencesCodeTable(layout.getColumn(id)))
+            .count();
+    if (columnCount < MIN_ROLE_TABLE_WIDTH) {
+      return null;
+    }
+    Roles roles = findLiteralRoles(table, MAX_COPY_DEPTH);
+    return roles != null ? roles : findMostCodes(listedCodes, table);
+  }
+
+  private @Nullable Roles findLiteralRoles(int table, int depth) {
+    Roles own = findMostCodes(literals, table);
+    if (own != null || depth == 0) {
+      return own;
+    }
+    Map<String, LayoutUsage> neighbors = new HashMap<>();
+    for (ColumnId column : listColumns(table).toList()) {
+      for (RemoteColumn remote :
+          copies.getOrDefault(column, Set.of()).stream().limit(MAX_COPY_COUNT).toList()) {
+        Roles roles =
+            neighbors
+                .computeIfAbsent(remote.peer(), peer -> new LayoutUsage(graph, peer))
+                .findLiteralRoles(remote.column().tableIndex(), depth - 1);
+        if (roles != null && roles.column().equals(remote.column())) {
+          return new Roles(column, roles.codes());
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Roles findMostCodes(Map<ColumnId, Set<Object>> codes, int table) {
+    return codes.keySet().stream()
+        .filter(column -> column.tableIndex() == table)
+        .max(Comparator.comparingInt(column -> codes.getOrDefault(column, Set.of()).size()))
+        .map(
+            column -> {
+              Set<Object> all = new LinkedHashSet<>(literals.getOrDefault(column, Set.of()));
+              all.addAll(listedCodes.getOrDefault(column, Set.of()));
+              return new Roles(column, all);
+            })
         .orElse(null);
   }
 
