@@ -41,7 +41,9 @@ final class LayoutUsage {
 
   private static final int MAX_COPY_COUNT = 2;
 
-  /** A foreign key, a role and a value. The only value of a table, such as a language, is no role. */
+  /**
+   * A foreign key, a role and a value. The only value of a table, such as a language, is no role.
+   */
   private static final int MIN_ROLE_TABLE_WIDTH = 3;
 
   private final MappingGraph graph;
@@ -96,7 +98,9 @@ final class LayoutUsage {
   }
 
   private void addHead(Mapping mapping, Rule rule, Map<String, Set<ColumnId>> columnsByLabel) {
-    ruleMappings.computeIfAbsent(rule.targetTableIndex(), _ -> new ArrayList<>()).add(mapping.name());
+    ruleMappings
+        .computeIfAbsent(rule.targetTableIndex(), _ -> new ArrayList<>())
+        .add(mapping.name());
     List<Expression> cells = rule.select().outputs();
     for (int column = 0; column < cells.size(); column++) {
       ColumnId id = new ColumnId(rule.targetTableIndex(), column);
@@ -148,7 +152,8 @@ final class LayoutUsage {
     return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
   }
 
-  private static void addCode(Map<ColumnId, Set<Object>> codes, ColumnId column, @Nullable Object code) {
+  private static void addCode(
+      Map<ColumnId, Set<Object>> codes, ColumnId column, @Nullable Object code) {
     if (code != null) {
       codes.computeIfAbsent(column, _ -> new LinkedHashSet<>()).add(code);
     }
@@ -193,7 +198,9 @@ final class LayoutUsage {
 
   /** Returns null if the rows of {@code table} seem to have no roles. */
   @Nullable Roles findRoles(int table) {
-    return rolesByTable.computeIfAbsent(table, _ -> Optional.ofNullable(guessRoles(table))).orElse(null);
+    return rolesByTable
+        .computeIfAbsent(table, _ -> Optional.ofNullable(guessRoles(table)))
+        .orElse(null);
   }
 
   private @Nullable Roles guessRoles(int table) {

@@ -55,6 +55,11 @@ final class EngineBenchCommand extends ReportingCommand {
       description = "JSON lines with mapping and sql. One is applied between two rounds.")
   private @Nullable Path editFile;
 
+  @Option(
+      names = "--prepare",
+      description = "Plan for each asker first, as an idle coordinator does.")
+  private boolean prepares;
+
   @Option(names = "--execute", description = "Also execute each query on the databases.")
   private boolean executes;
 
@@ -107,6 +112,9 @@ final class EngineBenchCommand extends ReportingCommand {
       for (int round = 0; round < roundCount; round++) {
         if (repeats) {
           benchmark.resetPlanner();
+        }
+        if (prepares && (repeats || round == 0)) {
+          benchmark.prepareAskers();
         }
         if (round > 0 && round <= edits.size()) {
           benchmark.applyEdit(edits.get(round - 1));

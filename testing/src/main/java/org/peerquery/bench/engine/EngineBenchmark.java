@@ -80,6 +80,25 @@ public final class EngineBenchmark implements AutoCloseable {
     seenTexts.clear();
   }
 
+  /** Plans for each asker as a coordinator does before its first query, and prints the cost. */
+  public void prepareAskers() {
+    long startNanos = getProcessCpuNanos();
+    List<CompletableFuture<Void>> tasks =
+        queries.stream()
+            .map(QueryLine::peer)
+            .distinct()
+            .map(
+                peer ->
+                    CompletableFuture.runAsync(() -> planner.prepareAsker(graph, peer), threads))
+            .toList();
+    tasks.forEach(CompletableFuture::join);
+    out.printf(
+        Locale.ROOT,
+        "%d askers: prepare_cpu_ms=%.0f%n",
+        tasks.size(),
+        (getProcessCpuNanos() - startNanos) / 1e6 / tasks.size());
+  }
+
   public void applyEdit(EditLine edit) {
     MappingGraph edited =
         graph.replaceMapping(
