@@ -112,14 +112,19 @@ public record PublishedTable(
         : keyMonitors.get(column - getMonitorColumn(0)).expected();
   }
 
-  /** Returns {@code SELECT ... FROM ...} for the given columns, in their order. */
+  /**
+   * Returns {@code SELECT ... FROM ...} for the given columns, in their order. The one after the
+   * last is SQLite's row id.
+   */
   public String formatSelect(BitSet selectedColumns) {
     StringJoiner expressions = new StringJoiner(", ").setEmptyValue("1");
     for (int column = selectedColumns.nextSetBit(0);
         column >= 0;
         column = selectedColumns.nextSetBit(column + 1)) {
       // Without an alias, PostgreSQL's ORDER BY would take the column's name to mean its text.
-      expressions.add(getStoredColumn(column).readSql() + " AS peerquery_cell");
+      expressions.add(
+          (column == columns.size() ? fromSql + "._rowid_" : getStoredColumn(column).readSql())
+              + " AS peerquery_cell");
     }
     return "SELECT " + expressions + " FROM " + fromSql;
   }

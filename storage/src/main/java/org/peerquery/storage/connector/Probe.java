@@ -120,7 +120,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
 
   /** Returns the clauses after {@code FROM}, with {@code keyCount} placeholders for keys. */
   public String formatClauses(PublishedTable table, int keyCount) {
-    if (kind == Kind.SCAN) {
+    if (kind == Kind.SCAN || kind == Kind.SCAN_WITH_ROW_IDS) {
       return "";
     }
     if (kind == Kind.ROW_POSITIONS) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.snapshot.RowArrays;
 
 /**
  * A read-only connection that opens on demand and again after {@link #close}. Used by one thread at
@@ -173,6 +174,14 @@ public interface Session extends AutoCloseable, SqlReader {
   /** Returns whether {@code table} takes probes of the kind {@link Probe.Kind#ROW_IDS}. */
   default boolean hasRowIds(PublishedTable table) throws SQLException {
     return false;
+  }
+
+  /**
+   * Returns null unless this reads a large snapshot. Each cursor of that can also select the row
+   * id, as the column after the table's last.
+   */
+  default @Nullable RowArrays findRowArrays() {
+    return null;
   }
 
   /**

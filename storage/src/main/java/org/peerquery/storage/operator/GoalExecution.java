@@ -154,6 +154,43 @@ final class GoalExecution {
     }
   }
 
+  /**
+   * Chooses rows from which all results follow, for {@link AnchorRows}, or returns null if only a
+   * scan has them. Words come first, since no array can test them.
+   */
+  @Nullable List<AnchorRows.Start> chooseStarts() throws SQLException {
+    List<AccessPath> paths = listPaths();
+    if (paths == null) {
+      return List.of();
+    }
+    List<ValueSearch> searches = new ValueSearchPlanner(request, constraints).planSearches(paths);
+    List<AccessPath> chosen = listOtherPaths(paths, searches);
+    chosen.removeIf(path -> !path.usesIndex());
+    List<List<AccessPath>> pathsByWord = listWordPaths();
+    boolean hasWords = chosen.stream().anyMatch(GoalExecution::hasWords);
+    chosen.removeIf(path -> hasWords && !hasWords(path));
+    if (!hasWords && !pathsByWord.isEmpty()) {
+      chosen = pathsByWord.getFirst();
+    } else if (chosen.size() != 1 || !(hasWords || searches.isEmpty())) {
+      SearchResult found = hasWords ? null : runSearches(searches);
+      try (PathCounter counter = openCounter(chosen)) {
+        AccessPath smallest =
+            counter.findSmallestPath(found == null ? Long.MAX_VALUE : found.rowCount);
+        if (smallest == null) {
+          return found == null
+              ? null
+              : List.of(new AnchorRows.Start(found.search.atomIndex(), null, found.probes));
+        }
+        chosen = List.of(smallest);
+      }
+    }
+    return chosen.stream().map(path -> new AnchorRows.Start(path.atomIndex(), path, null)).toList();
+  }
+
+  private static boolean hasWords(AccessPath path) {
+    return !path.domain().listRequiredWords().isEmpty();
+  }
+
   private void stopAtForecast(RowStream rows, OverflowForecast.StartRows startRows) {
     TaskState task = request.task();
     OverflowForecast forecast =
@@ -505,8 +542,7 @@ final class GoalExecution {
             readAheadBytes);
   }
 
-  private void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)
-      throws SQLException {
+  void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage) throws SQLException {
     if (rows.isFullyBuffered() && rows.getBufferedRows().isEmpty()) {
       return;
     }

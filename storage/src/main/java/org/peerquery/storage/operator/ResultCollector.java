@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
@@ -106,6 +107,11 @@ final class ResultCollector {
 
   long getMemoryLimit() {
     return memoryLimit;
+  }
+
+  /** See {@link RecordCounter#setWeights}. Requires a count. */
+  void setRecordWeights(ToIntFunction<String> finder) {
+    Objects.requireNonNull(counter).setWeights(finder);
   }
 
   void addRow(Row row) {

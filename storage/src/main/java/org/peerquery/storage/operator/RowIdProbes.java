@@ -1,13 +1,17 @@
 package org.peerquery.storage.operator;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.connector.Probe;
 
 /** The probes that return each row of some tuples once, in their order. Used once. */
 final class RowIdProbes implements Iterator<Probe> {
-  private static final int ROWS_PER_PROBE = 256;
+  static final int ROWS_PER_PROBE = 256;
 
   private final TupleIndex index;
   private final int[] tuples;
@@ -19,6 +23,25 @@ final class RowIdProbes implements Iterator<Probe> {
   RowIdProbes(TupleIndex index, int[] tuples) {
     this.index = index;
     this.tuples = tuples;
+  }
+
+  /** Returns the probe for the rows with {@code rowIds}, in their order. */
+  static Probe createProbe(IntStream rowIds) {
+    return new Probe(Probe.Kind.ROW_IDS, 0, List.of(Arrays.toString(rowIds.toArray())));
+  }
+
+  /** Returns null if the rows are more than {@code maxCount}. */
+  @Nullable BitSet findRowIds(long maxCount) {
+    if (countRows() > maxCount) {
+      return null;
+    }
+    BitSet rowIds = new BitSet();
+    for (int tuple : tuples) {
+      index
+          .postings()
+          .visitRowIds(tuple, 0, index.rowCounts()[tuple], id -> rowIds.set(Math.toIntExact(id)));
+    }
+    return rowIds;
   }
 
   long countRows() {

@@ -58,7 +58,7 @@ final class RowStream implements AutoCloseable {
     return new RowStream(reader, tableIndex, path, probes.iterator(), probes.size(), List.of());
   }
 
-  static RowStream ofRowIds(TableReader reader, int tableIndex, RowIdProbes probes) {
+  static RowStream ofRowIds(TableReader reader, int tableIndex, Iterator<Probe> probes) {
     return new RowStream(reader, tableIndex, null, probes, 1, List.of());
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -38,16 +39,19 @@ public final class SubqueryExecution {
     this.subquery = subquery;
     this.selection = selection;
     this.merged = subquery.getMergedGoals();
-    this.task =
-        new TaskState(
-            new RowFetcher(subquery, reader, memoryLimit / 4),
-            budget,
-            new ResultCollector(
-                selection,
-                merged.goals().length,
-                merged.locatorColumnCount(),
-                memoryLimit,
-                budget));
+    Supplier<TaskState> taskFactory =
+        () ->
+            new TaskState(
+                new RowFetcher(subquery, reader, memoryLimit / 4),
+                budget,
+                new ResultCollector(
+                    selection,
+                    merged.goals().length,
+                    merged.locatorColumnCount(),
+                    memoryLimit,
+                    budget));
+    this.task = taskFactory.get();
+    ArrayEvaluation.watchReads(subquery, selection, reader, taskFactory);
   }
 
   public SubqueryResult buildTruncatedResult() {
@@ -57,6 +61,8 @@ public final class SubqueryExecution {
   public SubqueryResult evaluateSubquery() throws SQLException {
     try {
       return task.budget().getMeter().callMetered(this::computeResult);
+    } catch (ArrayEvaluation.CompletedException completion) {
+      return completion.task.collector().buildResult();
     } catch (PeerQueryException failure) {
       throw failure.getCode() == ErrorCode.TOO_LARGE ? task.budget().stopAtRowLimit() : failure;
     }

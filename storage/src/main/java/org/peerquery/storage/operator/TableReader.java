@@ -2,9 +2,11 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -17,12 +19,19 @@ import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.snapshot.RowArrays;
+import org.peerquery.storage.snapshot.WordProbes;
 
 /** Runs the SQL of one task on an open snapshot, and converts its rows. */
 public final class TableReader {
   /** Throws if the primary key of {@code table} is not unique in the open snapshot. */
   public interface KeyVerifier {
     void verifyKey(PublishedTable table) throws SQLException;
+  }
+
+  /** May throw to end the evaluation. */
+  interface RowCountListener {
+    void handleRowCount() throws SQLException;
   }
 
   private final Session session;
@@ -35,6 +44,10 @@ public final class TableReader {
   private final BitSet verifiedTables = new BitSet();
   private @Nullable NormalFormMonitor normalFormMonitor;
   private int executionCount;
+  private RowCountListener rowCountListener = () -> {};
+
+  /** The rows until {@link #rowCountListener} runs. */
+  private long remainingRowCount;
 
   /** {@code columnsByTable} must include those that the subquery uses, and must not change. */
   public TableReader(
@@ -77,6 +90,21 @@ public final class TableReader {
     return executionCount;
   }
 
+  Schema getSchema() {
+    return schema;
+  }
+
+  /** See {@link Session#findRowArrays}. */
+  @Nullable RowArrays findRowArrays() {
+    return session.findRowArrays();
+  }
+
+  /** Runs {@code listener} once {@link #readRow} has been called another {@code rowCount} times. */
+  void watchRowCount(long rowCount, RowCountListener listener) {
+    remainingRowCount = rowCount;
+    rowCountListener = listener;
+  }
+
   boolean isEmbedded() {
     return session.isEmbedded();
   }
@@ -116,6 +144,76 @@ public final class TableReader {
     return session.openCursor(schema.tables().get(tableIndex), new BitSet(), probe);
   }
 
+  /**
+   * Returns the ids of a snapshot's rows on {@code path}, and unless {@code isExact}, of others.
+   * Returns null if the probes find more than {@code maxCount}.
+   */
+  @Nullable BitSet findRowIds(int tableIndex, AccessPath path, boolean isExact, long maxCount)
+      throws SQLException {
+    BitSet rowIds = new BitSet();
+    long count = 0;
+    for (Probe probe : planProbes(tableIndex, path)) {
+      Probe inexactRows = isExact ? WordProbes.findInexactRows(probe, path.domain()) : null;
+      count +=
+          testRows(
+              tableIndex,
+              probe,
+              isExact && inexactRows == null ? path : null,
+              rowIds,
+              maxCount - count);
+      if (count > maxCount) {
+        return null;
+      }
+      if (inexactRows != null) {
+        var _ = testRows(tableIndex, inexactRows, path, rowIds, Long.MAX_VALUE);
+      }
+    }
+    return rowIds;
+  }
+
+  /**
+   * Sets the bit of each row of {@code probe}, to whether it is on {@code path} if there is one.
+   * Returns the number of rows, and stops once that exceeds {@code maxCount}.
+   */
+  private long testRows(
+      int tableIndex, Probe probe, @Nullable AccessPath path, BitSet rowIds, long maxCount)
+      throws SQLException {
+    PublishedTable table = schema.tables().get(tableIndex);
+    int rowIdColumn = table.columns().size();
+    BitSet columns = new BitSet();
+    columns.set(rowIdColumn);
+    columns.set(path == null ? rowIdColumn : path.column());
+    executionCount++;
+    long count = 0;
+    try (Cursor cursor = session.openCursor(table, columns, probe)) {
+      for (; count <= maxCount && cursor.advanceRow(); count++) {
+        rowIds.set(
+            Math.toIntExact((Long) Objects.requireNonNull(cursor.readValue(rowIdColumn))),
+            path == null || path.domain().contains(readCell(cursor, tableIndex, path.column())));
+      }
+    }
+    return count;
+  }
+
+  /** Passes {@code visitor} the stored {@code columns} of a snapshot's rows, in their order. */
+  void visitRows(int tableIndex, int[] rowIds, BitSet columns, Consumer<Row> visitor)
+      throws SQLException {
+    for (int start = 0; start < rowIds.length; start += RowIdProbes.ROWS_PER_PROBE) {
+      int end = Math.min(rowIds.length, start + RowIdProbes.ROWS_PER_PROBE);
+      Probe probe = RowIdProbes.createProbe(Arrays.stream(rowIds, start, end));
+      executionCount++;
+      try (Cursor cursor = session.openCursor(schema.tables().get(tableIndex), columns, probe)) {
+        while (cursor.advanceRow()) {
+          @Nullable Object[] cells = new Object[columns.length()];
+          for (int column = 0; column < cells.length; column++) {
+            cells[column] = columns.get(column) ? readCell(cursor, tableIndex, column) : null;
+          }
+          visitor.accept(new Row(cells));
+        }
+      }
+    }
+  }
+
   Cursor openCursor(int tableIndex, Probe probe, ProbeRowNumbering numbering) throws SQLException {
     budget.chargeRows(4 + probe.parameters().size());
     executionCount++;
@@ -133,6 +231,9 @@ public final class TableReader {
   @Nullable Row readRow(Cursor cursor, int tableIndex, @Nullable AccessPath path)
       throws SQLException {
     budget.chargeRows(1);
+    if (--remainingRowCount == 0) {
+      rowCountListener.handleRowCount();
+    }
     int pathColumn = path == null ? -1 : path.column();
     Object pathValue = path == null ? null : readCell(cursor, tableIndex, pathColumn);
     if (path != null && !path.domain().contains(pathValue)) {

@@ -31,11 +31,29 @@ final class TreeBinding {
   private long heldBytes;
 
   TreeBinding(Expression[] expressions, JoinTree tree) {
+    this(expressions, tree.expressionSteps, tree.steps.size());
+  }
+
+  /** Creates a binding of one step, for {@link #bindVariable}. */
+  TreeBinding(Expression[] expressions) {
+    this(expressions, new int[expressions.length], 1);
+  }
+
+  private TreeBinding(Expression[] expressions, int[] expressionSteps, int stepCount) {
     this.expressions = expressions;
-    this.expressionSteps = tree.expressionSteps;
+    this.expressionSteps = expressionSteps;
     this.values = new Object[expressions.length];
     this.valueVersions = new long[expressions.length];
-    this.stepVersions = new long[tree.steps.size()];
+    this.stepVersions = new long[stepCount];
+  }
+
+  void clearVariables() {
+    stepVersions[0]++;
+  }
+
+  void bindVariable(int variable, @Nullable Object value) {
+    values[variable] = value;
+    valueVersions[variable] = stepVersions[0];
   }
 
   /** Binds the step's new variables, and returns whether {@code row} agrees with the others. */

@@ -64,6 +64,7 @@ public final class Snapshot implements SubqueryEvaluator {
   private final SnapshotProto.SnapshotMetadata metadata;
   private final Layout layout;
   private final RequestedFilters filters;
+  private final RowArrays arrays = new RowArrays(this);
   private volatile long byteCount;
   private final EvaluatorCounters counters;
 
@@ -322,7 +323,8 @@ public final class Snapshot implements SubqueryEvaluator {
   }
 
   /**
-   * Builds the value indexes that subqueries of {@code previous} have needed. Scans their tables.
+   * Builds the value indexes and row arrays that subqueries of {@code previous} have needed. Scans
+   * their tables.
    */
   public void rebuildIndexes(Snapshot previous) {
     DatabaseEvaluator used = previous.findEvaluator();
@@ -331,6 +333,7 @@ public final class Snapshot implements SubqueryEvaluator {
       try (Session session = createSession()) {
         started.rebuildIndexes(used, session);
       }
+      arrays.rebuildArrays(previous.arrays);
     }
   }
 
@@ -540,7 +543,8 @@ public final class Snapshot implements SubqueryEvaluator {
   }
 
   private Session createSession() {
-    return new ImmutableSession(file, getId(), hasPageChecksums);
+    return new ImmutableSession(
+        file, getId(), hasPageChecksums, getRowCount() < RowArrays.MIN_ROW_COUNT ? null : arrays);
   }
 
   StoreConnection openConnection() throws SQLException {
@@ -562,6 +566,7 @@ public final class Snapshot implements SubqueryEvaluator {
   /** Fails the running subqueries and all later ones. */
   void closeEvaluator() {
     filters.cancelBuilds();
+    arrays.dropArrays();
     DatabaseEvaluator closing;
     synchronized (this) {
       isClosed = true;

@@ -52,6 +52,27 @@ public final class WordProbes {
     return planner.createProbe(column);
   }
 
+  /**
+   * Returns the probe for the only rows of {@code probe} that can be outside {@code domain}, which
+   * are those with a word that is too long for the index. Returns null if any row can be.
+   */
+  public static @Nullable Probe findInexactRows(Probe probe, Domain domain) {
+    List<WordPattern.Word> words = domain.listRequiredWords();
+    WordProbes planner = new WordProbes(probe.column());
+    words.forEach(planner::addWord);
+    return probe.kind() == Probe.Kind.WORDS
+            && planner.termCount == words.size()
+            && domain.intervals().equals(Domain.VALUES.intervals())
+            && domain.patterns().stream()
+                .allMatch(
+                    each ->
+                        each instanceof WordPattern(var required, boolean negated)
+                            && !negated
+                            && !required.isEmpty())
+        ? new Probe(Probe.Kind.WORDS, probe.column(), List.of('"' + planner.columnTag + '"'))
+        : null;
+  }
+
   /** Returns the query for the {@code peerquery_id} of each row of a {@link Probe.Kind#WORDS}. */
   public static String formatRowIdQuery(int tableIndex) {
     return "SELECT rowid AS peerquery_id FROM %1$s WHERE %1$s MATCH ?"

@@ -4,12 +4,14 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.snapshot.CasePrefixCursor;
+import org.peerquery.storage.snapshot.RowArrays;
 
 /**
  * Reads an SQLite file that never changes, so it takes no lock and checks no version. The state id
@@ -18,10 +20,17 @@ import org.peerquery.storage.snapshot.CasePrefixCursor;
 public final class ImmutableSession implements Session {
   private final SqliteSession session;
   private final long stateId;
+  private final @Nullable RowArrays arrays;
   private BooleanSupplier interruption = () -> false;
 
   /** {@code verifiesPages} needs a {@code file} with {@link PageChecksums}. */
   public ImmutableSession(Path file, long stateId, boolean verifiesPages) {
+    this(file, stateId, verifiesPages, null);
+  }
+
+  public ImmutableSession(
+      Path file, long stateId, boolean verifiesPages, @Nullable RowArrays arrays) {
+    this.arrays = arrays;
     this.session =
         new SqliteSession(
             file, verifiesPages ? SqliteSession.Mode.VERIFIED : SqliteSession.Mode.IMMUTABLE);
@@ -75,6 +84,11 @@ public final class ImmutableSession implements Session {
   @Override
   public boolean hasRowIds(PublishedTable table) {
     return true;
+  }
+
+  @Override
+  public @Nullable RowArrays findRowArrays() {
+    return arrays;
   }
 
   @Override

@@ -106,8 +106,9 @@ final class SqliteSession implements AutoCloseable {
     int parameterCount = padParameterCount(probe);
     long fields =
         (((long) table.index() << 16 | probe.column()) << 16 | parameterCount) << 8
-            | (probe.kind().ordinal() << 1)
-            | (columns.isEmpty() ? 1 : 0);
+            | (probe.kind().ordinal() << 2)
+            | (columns.get(table.columns().size()) ? 2 : 0)
+            | (selectsCells(table, columns) ? 0 : 1);
     // An odd factor keeps the keys distinct, and spreads their hash codes.
     long key = fields * 0x9E3779B97F4A7C15L;
     SqliteStatement statement = statements.get(key);
@@ -249,6 +250,10 @@ final class SqliteSession implements AutoCloseable {
     return Objects.requireNonNull(connection);
   }
 
+  private static boolean selectsCells(PublishedTable table, BitSet columns) {
+    return columns.previousSetBit(table.columns().size() - 1) >= 0;
+  }
+
   /** Rounds key counts up to a power of 4, so that few statements exist. Padding is NULL. */
   private static int padParameterCount(Probe probe) {
     int count = probe.parameters().size();
@@ -275,12 +280,7 @@ final class SqliteSession implements AutoCloseable {
           + " COLLATE BINARY FROM "
           + table.fromSql();
     }
-    if (probe.kind() == Probe.Kind.SCAN_WITH_ROW_IDS) {
-      String select = table.formatSelect(columns.get(0, table.columns().size()));
-      int fromIndex = select.length() - (" FROM " + table.fromSql()).length();
-      return select.substring(0, fromIndex) + ", _rowid_" + select.substring(fromIndex);
-    }
-    if (probe.kind() == Probe.Kind.WORDS && columns.isEmpty()) {
+    if (probe.kind() == Probe.Kind.WORDS && !selectsCells(table, columns)) {
       // A join with the table would read a page for each row.
       return WordProbes.formatRowIdQuery(table.index());
     }
