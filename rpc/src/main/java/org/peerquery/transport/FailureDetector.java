@@ -35,6 +35,15 @@ final class FailureDetector {
    */
   private static final long RECOVERY_PERIOD_MILLIS = 1_000;
 
+  /**
+   * A connection whose pings the other host acknowledges is kept this long. Its process is paused
+   * or overloaded, and the handshakes of all its callers would delay its recovery.
+   */
+  private static final long BUSY_RECOVERY_PERIOD_MILLIS = 10_000;
+
+  /** Outages of two coordinators within this time count as an overload. */
+  private static final long JOINT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long MAX_LOAD_ALLOWANCE_MILLIS = 3_000;
   private static final long LOAD_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -45,6 +54,11 @@ final class FailureDetector {
 
   /** The watch whose pong was late most recently. */
   private @Nullable Watch lastLateWatch;
+
+  /** The coordinator whose outage has ended most recently. */
+  private @Nullable OutageHistory lastSilentCoordinator;
+
+  private long coordinatorRecoveryNanos;
 
   FailureDetector(TransportContext context) {
     this.context = context;
@@ -57,18 +71,28 @@ final class FailureDetector {
   /**
    * A late pong raises the limit of its own connection. Late pongs on two connections show that
    * this machine or its link is overloaded, and raise all limits. An outage shows neither, and
-   * waiting longer for a flapping peer would delay every query.
+   * waiting longer for a flapping peer would delay every query. The exception is an outage of two
+   * coordinators: failing over between them would only discard their work.
    */
   private void recordPingDelay(Watch watch, long delayMillis) {
     if (delayMillis > 0
         && watch.silentMillis < OutageHistory.MIN_OUTAGE_MILLIS
-        && !watch.outages.isFlapping()) {
+        && !watch.isFlapping()) {
       watch.allowance.raiseTo(Math.min(4 * delayMillis, MAX_LOAD_ALLOWANCE_MILLIS));
       if (lastLateWatch != null && lastLateWatch != watch) {
         sharedAllowance.raiseTo(
             Math.min(watch.allowance.getMillis(), lastLateWatch.allowance.getMillis()));
       }
       lastLateWatch = watch;
+    } else if (delayMillis > 0 && watch.connection.isToCoordinator()) {
+      long nowNanos = System.nanoTime();
+      if (lastSilentCoordinator != null
+          && lastSilentCoordinator != watch.outages
+          && nowNanos - coordinatorRecoveryNanos < JOINT_OUTAGE_NANOS) {
+        sharedAllowance.raiseTo(MAX_LOAD_ALLOWANCE_MILLIS);
+      }
+      lastSilentCoordinator = watch.outages;
+      coordinatorRecoveryNanos = nowNanos;
     }
   }
 
@@ -176,6 +200,11 @@ final class FailureDetector {
       return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
+    /** A coordinator that keeps falling silent is overloaded, and a shorter limit adds to that. */
+    private boolean isFlapping() {
+      return outages.isFlapping() && !connection.isToCoordinator();
+    }
+
     /** Returns whether to keep watching. */
     private boolean checkSilence() {
       if (connection.isClosed()) {
@@ -200,13 +229,17 @@ final class FailureDetector {
       if (isSuspected) {
         // A handshake has its own timeout.
         suspectedMillis += CHECK_INTERVAL_MILLIS;
-        if (isEstablished && suspectedMillis >= RECOVERY_PERIOD_MILLIS) {
-          connection.closeConnection(MessageStream.CloseReason.SILENT, describeSilence());
+        if (isEstablished && suspectedMillis % RECOVERY_PERIOD_MILLIS == 0) {
+          if (suspectedMillis < BUSY_RECOVERY_PERIOD_MILLIS && connection.reachesHost()) {
+            connection.sendPing();
+          } else {
+            connection.closeConnection(MessageStream.CloseReason.SILENT, describeSilence());
+          }
         }
         return true;
       }
       long limitMillis =
-          (outages.isFlapping() ? FLAPPING_LIMIT_MILLIS : SILENCE_LIMIT_MILLIS)
+          (isFlapping() ? FLAPPING_LIMIT_MILLIS : SILENCE_LIMIT_MILLIS)
               + Math.max(allowance.getMillis(), sharedAllowance.getMillis())
               + (isCold && !(isEstablished && outages.hasRecentOutage())
                   ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis

@@ -58,6 +58,18 @@ final class OutboundConnection extends Connection {
     return isClosed;
   }
 
+  /** Returns whether a silence is that of the other process, and not of the network. */
+  boolean reachesHost() {
+    return !SocketOpener.isIndirect(getChannel()) && TcpState.isAcknowledged(getChannel());
+  }
+
+  /** Returns whether it carries requests to a coordinator, and no subqueries. */
+  boolean isToCoordinator() {
+    return destination != null
+        && destination.hasRole(Role.COORDINATOR)
+        && streamListeners.isEmpty();
+  }
+
   boolean isWritable() {
     return isEstablished ? hasQueueSpace() : queuedFrameBytes < MAX_QUEUED_BYTES;
   }

@@ -21,6 +21,13 @@ public final class TcpState {
     return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 
+  /** Returns whether the other end's kernel is known to have acknowledged all that was sent. */
+  static boolean isAcknowledged(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && socket.tcpInfo().unacked() == 0;
+  }
+
   public static boolean isClosedByClient(Channel channel) {
     int state = channel instanceof EpollSocketChannel socket ? socket.tcpInfo().state() : 0;
     return state == CLOSED || state == CLOSE_WAIT;

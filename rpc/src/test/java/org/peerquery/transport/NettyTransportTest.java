@@ -134,6 +134,33 @@ class NettyTransportTest {
   }
 
   @Test
+  void coordinatorsThatStallTogetherKeepTheirConnectionsAndGetMoreTime() {
+    assumeTrue(Epoll.isAvailable());
+    List<String> names = List.of("kiel", "ulm");
+    List<TestPeer> coordinators =
+        names.stream().map(name -> createPeer(Identity.generateIdentity(name))).toList();
+    coordinators.forEach(peer -> addressBook.putMember(peer.bindPort(0, Role.COORDINATOR)));
+    names.forEach(name -> sendRequest(bonn, name, ECHO).join());
+    waitUntil("the connections are no longer new", Deadline.afterMillis(2_200)::isExpired);
+    long handshakeCount = bonn.getTransport().getCounters().handshakes();
+
+    coordinators.forEach(TestPeer::pauseEventLoop);
+    var responses = names.stream().map(name -> sendRequest(bonn, name, ECHO)).toList();
+    assertThat(responses).allMatch(response -> getErrorCode(response) == ErrorCode.OUTCOME_UNKNOWN);
+    waitUntil("a cut link would be replaced", Deadline.afterMillis(1_500)::isExpired);
+    coordinators.forEach(TestPeer::resumeEventLoop);
+    waitUntil("both are trusted", () -> names.stream().noneMatch(bonn.getTransport()::isSuspected));
+    names.forEach(name -> sendRequest(bonn, name, ECHO).join());
+    assertThat(bonn.getTransport().getCounters().handshakes()).isEqualTo(handshakeCount);
+
+    coordinators.getFirst().pauseEventLoop();
+    String message = catchThrowable(sendRequest(bonn, "kiel", ECHO)::join).getMessage();
+    assertThat(Long.parseLong(message.replaceAll(".* silent for (\\d+) ms", "$1")))
+        .isGreaterThan(600);
+    coordinators.getFirst().resumeEventLoop();
+  }
+
+  @Test
   void measuresTheRoundTripWithoutATlsHandshake() {
     assertThat(bonn.getTransport().measureRoundTripNanos("jena").join()).isNotNegative();
     assertThat(bonn.getTransport().getCounters().handshakes()).isZero();

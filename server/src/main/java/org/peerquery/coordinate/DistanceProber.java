@@ -1,13 +1,15 @@
 package org.peerquery.coordinate;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.transport.Transport;
 
 /**
- * Measures an asking peer's round trips to the coordinators, and connects to its first choice. It
- * has no timer, so a peer that is not asked sends nothing. Thread-safe.
+ * Measures an asking peer's round trips to the coordinators, and connects to its first two choices.
+ * It has no timer, so a peer that is not asked sends nothing. Thread-safe.
  */
 final class DistanceProber {
   private static final long REFRESH_MILLIS = 300_000;
@@ -43,7 +45,7 @@ final class DistanceProber {
                   if (failure == null) {
                     nextProbe = Deadline.afterMillis(REFRESH_MILLIS);
                   }
-                  connectFirstChoice();
+                  connectFirstChoices();
                 });
   }
 
@@ -55,11 +57,15 @@ final class DistanceProber {
     return roundTrip.thenAccept(nanos -> ranking.recordRoundTrip(name, nanos));
   }
 
-  /** A peer that is seldom asked must not pay for a TLS handshake when it is. */
-  private void connectFirstChoice() {
-    String choice = ranking.chooseCoordinator("", _ -> true);
-    if (choice != null && !choice.equals(transport.getLocalName())) {
-      transport.connectPeer(choice);
-    }
+  /**
+   * A peer that is seldom asked must not pay for a TLS handshake when it is. Nor must a coordinator
+   * shake hands with all askers of another just as it takes over their queries.
+   */
+  private void connectFirstChoices() {
+    String first = ranking.chooseCoordinator("", _ -> true);
+    Stream.of(first, ranking.chooseCoordinator("", name -> !name.equals(first)))
+        .filter(Objects::nonNull)
+        .filter(choice -> !choice.equals(transport.getLocalName()))
+        .forEach(transport::connectPeer);
   }
 }
