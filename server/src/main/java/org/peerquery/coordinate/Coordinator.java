@@ -39,11 +39,6 @@ final class Coordinator implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_MILLIS = 3_000;
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A query that may not be declined shows for this long that no other coordinator has room. */
-  private static final long NEEDED_MILLIS = 2_000;
-
-  private static final String RAMP_UP_STATE = "has just started and is busy";
-
   private final String name;
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
@@ -51,6 +46,7 @@ final class Coordinator implements AutoCloseable {
   private final UnaryOperator<String> fullNames;
   private final WorkerPool workers = new WorkerPool();
   private final AdmissionController admission;
+  private final RampUp rampUp = new RampUp(System::nanoTime);
   private final StaleReads staleReads;
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
@@ -60,7 +56,6 @@ final class Coordinator implements AutoCloseable {
   private volatile @Nullable WarmUp warmUp;
   private volatile boolean isDraining;
   private volatile boolean hasAnswered;
-  private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
   Coordinator(
       Transport transport,
@@ -90,7 +85,7 @@ final class Coordinator implements AutoCloseable {
     WarmUp started = warmUp;
     if (started == null) {
       staleReads.startRefreshes();
-      started = WarmUp.startWarmUp(graphs, this::getPipeline, dispatcher, workers);
+      started = WarmUp.startWarmUp(graphs, this::getPipeline, dispatcher, workers, rampUp);
       warmUp = started;
     }
     return started;
@@ -119,16 +114,15 @@ final class Coordinator implements AutoCloseable {
     }
     WarmUp started = warmUp;
     // A stand-in has no warm-up, and gets a query that it may decline only once it is warm.
-    boolean isCold = started == null ? !hasAnswered : !started.getFirstRun().isDone();
-    if (isCold || (started != null && started.isRampingUp() && !admission.isNearlyIdle())) {
-      if (!mayDecline) {
-        neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
-      } else if (neededUntil.isExpired()) {
-        if (started != null) {
-          started.offerDeclinedQuery(call);
-        }
-        return createFailure(ErrorCode.UNAVAILABLE, isCold ? "is starting" : RAMP_UP_STATE);
+    RampUp.Decision decision =
+        started == null && hasAnswered
+            ? RampUp.Decision.ACCEPT
+            : rampUp.decideQuery(mayDecline, admission.isNearlyIdle());
+    if (decision != RampUp.Decision.ACCEPT) {
+      if (started != null && decision != RampUp.Decision.DECLINE_BUSY) {
+        started.offerDeclinedQuery(call);
       }
+      return createFailure(ErrorCode.UNAVAILABLE, decision.state);
     }
     if (activeCount.get() >= MAX_ACTIVE_COUNT) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
@@ -311,13 +305,6 @@ final class Coordinator implements AutoCloseable {
       hasAnswered = true;
       return reply;
     }
-  }
-
-  /**
-   * Returns whether {@code failure} is from a coordinator that is warm, but takes few queries yet.
-   */
-  static boolean isRampUpFailure(Throwable failure) {
-    return String.valueOf(failure.getMessage()).contains(RAMP_UP_STATE);
   }
 
   /** Creates the pipeline on a worker, because loading its classes would stall an event loop. */

@@ -3,6 +3,7 @@ package org.peerquery.coordinate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -62,6 +63,12 @@ final class QueryForwarder implements AutoCloseable {
 
   private final ResponseWriter responseWriter = new ResponseWriter();
 
+  /**
+   * The members that were down or starting, and have taken no query since. Even a decline is slow
+   * in a new process, so these get only copies of the queries while another coordinator serves.
+   */
+  private final Set<String> returningNames = ConcurrentHashMap.newKeySet();
+
   /** Until when the latest refusal by all coordinators counts as evidence of overload. */
   private volatile long overloadEndNanos = System.nanoTime();
 
@@ -96,6 +103,18 @@ final class QueryForwarder implements AutoCloseable {
     return !ranking.getCoordinators().isEmpty() && System.nanoTime() - overloadEndNanos < 0;
   }
 
+  private void recordAvailability(String target, @Nullable Throwable failure) {
+    ErrorCode code = failure == null ? null : QueryRouter.getErrorCode(failure);
+    if (failure != null
+        && code == ErrorCode.UNAVAILABLE
+        && RampUp.Decision.parseFailure(failure) != RampUp.Decision.DECLINE_BUSY
+        && !target.equals(transport.getLocalName())) {
+      returningNames.add(target);
+    } else if (code != ErrorCode.DEADLINE_EXCEEDED && code != ErrorCode.OUTCOME_UNKNOWN) {
+      returningNames.remove(target);
+    }
+  }
+
   private boolean mayRunLocally() {
     return ranking.getCoordinators().isEmpty() || StandIns.isSmallNetwork(addressBook);
   }
@@ -125,9 +144,7 @@ final class QueryForwarder implements AutoCloseable {
     }
 
     void sendAttempt() {
-      String untried =
-          ranking.chooseCoordinator(
-              call.body().sql(), name -> !triedNames.contains(name) && isAlive(name));
+      String untried = chooseUntriedCoordinator();
       String declining = untried != null ? untried : chooseWarmStandIn();
       String chosen = declining != null ? declining : chooseTriedCoordinator();
       if (chosen == null && wasRefusedRecently()) {
@@ -166,12 +183,13 @@ final class QueryForwarder implements AutoCloseable {
               .whenComplete(
                   (written, failure) -> {
                     ranking.addActiveCount(target, -1);
+                    recordAvailability(target, failure);
                     if (failure != null
                         && QueryRouter.getErrorCode(failure) == ErrorCode.DEADLINE_EXCEEDED
                         && !deadline.isCancelled()) {
                       ranking.recordMissedDeadline(target);
                     }
-                    if (failure != null && Coordinator.isRampUpFailure(failure)) {
+                    if (failure != null && RampUp.Decision.parseFailure(failure).isRampingUp()) {
                       rampingName = target;
                     }
                     if (failure == null) {
@@ -187,6 +205,33 @@ final class QueryForwarder implements AutoCloseable {
                       failUnlessDeparted(target, failure);
                     }
                   });
+    }
+
+    private @Nullable String chooseUntriedCoordinator() {
+      Predicate<String> isEligible = name -> !triedNames.contains(name) && isAlive(name);
+      String first = ranking.chooseCoordinator(call.body().sql(), isEligible);
+      if (first == null || !returningNames.contains(first)) {
+        return first;
+      }
+      String warm =
+          ranking.chooseCoordinator(
+              call.body().sql(), isEligible.and(name -> !returningNames.contains(name)));
+      if (warm != null && triedNames.isEmpty()) {
+        sendCopy(first);
+      }
+      return warm != null ? warm : first;
+    }
+
+    /** The copy warms the caches of {@code target}, and shows when it takes queries again. */
+    private void sendCopy(String target) {
+      if (call.request().body().length <= MAX_RESENT_BODY_BYTES) {
+        ForwardedQuery copy =
+            new ForwardedQuery(call, /* mayDecline= */ true, responseWriter.getNames().getId());
+        var _ =
+            transport
+                .sendRequest(target, ForwardedQuery.TYPE, copy.encodePayload(), deadline)
+                .whenComplete((_, failure) -> recordAvailability(target, failure));
+      }
     }
 
     private @Nullable String chooseTriedCoordinator() {
@@ -364,7 +409,11 @@ final class QueryForwarder implements AutoCloseable {
     }
 
     private boolean isAlive(String name) {
-      return name.equals(transport.getLocalName()) || !transport.isSuspected(name);
+      if (name.equals(transport.getLocalName()) || !transport.isSuspected(name)) {
+        return true;
+      }
+      returningNames.add(name);
+      return false;
     }
   }
 }

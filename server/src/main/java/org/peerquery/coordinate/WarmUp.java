@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,10 +36,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs queries so that the JIT has compiled their path, and the caches are filled, before users
- * wait for them. It prefers the queries that this coordinator has just declined, which fetch real
- * records. Otherwise it derives queries from the mappings, and sends no message for those. It runs
+ * wait for them. It derives queries from the mappings, and sends no message for those. It does so
  * on the first graph, and again whenever the mappings have doubled, as they do while a network is
- * set up.
+ * set up. It also runs some of the queries that this coordinator declines, which fetch real
+ * records.
  */
 final class WarmUp {
   /** How long the warm-up runs although users' queries need this coordinator. */
@@ -48,8 +48,8 @@ final class WarmUp {
   /** The longest that a coordinator passes queries on to others, if they can take them. */
   private static final long MAX_DECLINING_MILLIS = 20_000;
 
-  /** How long after the first run a coordinator still passes on the queries that would wait. */
-  private static final long RAMP_UP_MILLIS = 20_000;
+  /** The coordinators that serve the declined queries may share this one's cores. */
+  private static final int CORES_PER_DECLINED_QUERY = 8;
 
   private static final int MAX_JOIN_COUNT = 6;
   private static final int MAX_SELECTED_COUNT = 11;
@@ -72,30 +72,35 @@ final class WarmUp {
   private final Supplier<QueryPipeline> pipeline;
   private final Dispatcher dispatcher;
   private final Executor workers;
+  private final RampUp rampUp;
   private int warmedMappingCount = -1;
   private boolean running;
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
 
-  private final AtomicReference<@Nullable QueryCall> declinedQuery = new AtomicReference<>();
-  private volatile Deadline rampUpEnd = Deadline.afterMillis(0);
+  private final Semaphore declinedQueryPermits =
+      new Semaphore(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_DECLINED_QUERY));
 
   private WarmUp(
       GraphSource graphs,
       Supplier<QueryPipeline> pipeline,
       Dispatcher dispatcher,
-      Executor workers) {
+      Executor workers,
+      RampUp rampUp) {
     this.dispatcher = dispatcher;
     this.graphs = graphs;
     this.pipeline = pipeline;
     this.workers = workers;
+    this.rampUp = rampUp;
   }
 
   static WarmUp startWarmUp(
       GraphSource graphs,
       Supplier<QueryPipeline> pipeline,
       Dispatcher dispatcher,
-      Executor workers) {
-    WarmUp warmUp = new WarmUp(graphs, pipeline, dispatcher, workers);
+      Executor workers,
+      RampUp rampUp) {
+    WarmUp warmUp = new WarmUp(graphs, pipeline, dispatcher, workers, rampUp);
     graphs.addGraphListener(warmUp::offerGraph);
     warmUp.offerGraph(graphs.getLatestGraph());
     return warmUp;
@@ -106,19 +111,28 @@ final class WarmUp {
     return firstRun;
   }
 
-  /** Replaces any declined query that the warm-up has not yet taken. */
+  /** Runs {@code call} and discards its answer, unless enough such queries are running. */
   void offerDeclinedQuery(QueryCall call) {
-    if (!firstRun.isDone()) {
-      declinedQuery.set(call);
+    NetworkView view = graphs.getLatestView();
+    if (view == null || !declinedQueryPermits.tryAcquire()) {
+      return;
+    }
+    try {
+      workers.execute(
+          () -> {
+            try {
+              runQuery(pipeline.get().withDispatcher(dispatcher), view, call);
+            } finally {
+              declinedQueryPermits.release();
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      declinedQueryPermits.release();
     }
   }
 
   QueryPipeline getPipeline() {
     return pipeline.get();
-  }
-
-  boolean isRampingUp() {
-    return !rampUpEnd.isExpired();
   }
 
   /**
@@ -214,9 +228,7 @@ final class WarmUp {
   }
 
   private void endFirstRun() {
-    if (!firstRun.isDone()) {
-      rampUpEnd = Deadline.afterMillis(RAMP_UP_MILLIS);
-    }
+    rampUp.recordWarmUpEnd();
     firstRun.complete(null);
   }
 
@@ -229,18 +241,12 @@ final class WarmUp {
             .distinct()
             .toList();
     for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
-      QueryCall call = declinedQuery.getAndSet(null);
-      NetworkView view = graphs.getLatestView();
-      if (call == null) {
-        String sql = deriveQuery(layout, filled, random);
-        if (sql != null) {
-          runQuery(
-              offline,
-              NetworkView.createView(graph, Manifests.EMPTY),
-              createCall(mapping.target(), sql));
-        }
-      } else if (view != null) {
-        runQuery(pipeline.get().withDispatcher(dispatcher), view, call);
+      String sql = deriveQuery(layout, filled, random);
+      if (sql != null) {
+        runQuery(
+            offline,
+            NetworkView.createView(graph, Manifests.EMPTY),
+            createCall(mapping.target(), sql));
       }
     }
   }

@@ -404,6 +404,30 @@ final class QueryRouterTest {
   }
 
   @Test
+  void coordinatorThatWasDownGetsOnlyCopiesUntilItAnswersOne() throws Exception {
+    List<Node> ranked = startCoordinators();
+    Node first = ranked.getFirst();
+    requestAnswer(BODY);
+    first.peer.pauseEventLoop();
+    requestAnswer(BODY);
+    requestAnswer(BODY);
+    first.repliesOnlyOnCancel = true;
+    first.peer.resumeEventLoop();
+    waitUntil("it is trusted", () -> !asker.peer.getTransport().isSuspected(first.member.name()));
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(ranked.getLast().deadlines).hasSize(3);
+
+    first.repliesOnlyOnCancel = false;
+    waitUntil(
+        "the first choice serves again",
+        () -> {
+          int servedCount = ranked.getLast().deadlines.size();
+          submitBody(BODY).join();
+          return ranked.getLast().deadlines.size() == servedCount;
+        });
+  }
+
+  @Test
   void warmStandInServesWhileANewCoordinatorStarts() throws Exception {
     Node standIn = startNode("ulm");
     startCoordinators().forEach(Node::stopNode);
