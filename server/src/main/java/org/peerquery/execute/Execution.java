@@ -51,6 +51,9 @@ final class Execution {
   /** A request for all rows that straggles for this long has probably stalled. */
   private static final long MIN_STALL_MILLIS = 400;
 
+  private static final int MIN_STRAGGLER_COUNT = 4;
+  private static final int STRAGGLER_SHARE_DIVISOR = 10;
+
   /** A query that holds or requests more rows than this is large. */
   private static final int MAX_SMALL_ROW_COUNT = 20_000;
 
@@ -79,8 +82,7 @@ final class Execution {
   private final boolean hasSeveralRounds;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Set<Runnable> timeoutActions = new HashSet<>();
-  private final Set<Object> stragglingDispatches =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<Object, List<PeerSubquery>> stragglingDispatches = new IdentityHashMap<>();
   private final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Map<String, UnreachedReason> skippedPeers = new HashMap<>();
@@ -163,8 +165,7 @@ final class Execution {
   <T extends @Nullable Object> T awaitFuture(CompletableFuture<T> future) {
     try {
       while (!tasks.isEmpty() || !timeoutActions.isEmpty()) {
-        boolean awaitsStragglers =
-            tasks.isEmpty() && stragglingDispatches.size() == timeoutActions.size();
+        boolean awaitsStragglers = tasks.isEmpty() && awaitsOnlyStragglers();
         boolean awaitsStalledProbes = awaitsStragglers && fullDispatchCount == 0;
         permit.setSuspended(awaitsStragglers);
         Runnable task = awaitsStragglers ? pollOrSuspendLargePermit(awaitsStalledProbes) : null;
@@ -188,6 +189,20 @@ final class Execution {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /**
+   * A dispatch to one peer straggles as soon as it is slow. If many such peers are slow, the
+   * query's own requests are the likely cause, so it still puts load on the network.
+   */
+  private boolean awaitsOnlyStragglers() {
+    return stragglingDispatches.size() == timeoutActions.size()
+        && stragglingDispatches.values().stream()
+                .filter(subqueries -> subqueries.size() == 1)
+                .map(subqueries -> subqueries.getFirst().peer())
+                .distinct()
+                .count()
+            <= Math.max(MIN_STRAGGLER_COUNT, coverage.getPeers().size() / STRAGGLER_SHARE_DIVISOR);
   }
 
   /** Returns the next task, or frees the large permit and returns null if the stragglers stall. */
@@ -413,7 +428,7 @@ final class Execution {
                 enqueueTask(
                     () -> {
                       if (!delivered.isDone()) {
-                        stragglingDispatches.add(delivered);
+                        stragglingDispatches.put(delivered, subqueries);
                       }
                     });
               }

@@ -161,6 +161,11 @@ final class RowFetchTest {
   }
 
   private Execution createExecution(Dispatcher dispatcher, RootGoal root, Deadline deadline) {
+    return createExecution(dispatcher, root, deadline, () -> {});
+  }
+
+  private Execution createExecution(
+      Dispatcher dispatcher, RootGoal root, Deadline deadline, ExecutionPermit permit) {
     QueryPlan plan =
         network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
     return new Execution(
@@ -170,9 +175,54 @@ final class RowFetchTest {
         Coverage.collectCoverage(plan),
         ExecutionLimits.DEFAULT,
         new MemoryAccount(new MemoryPool(Long.MAX_VALUE), 1),
-        () -> {},
+        permit,
         deadline,
         false);
+  }
+
+  @Test
+  void queryKeepsItsPermitWhileManyOfItsPeersAreSlow() {
+    addPeers(5, 0);
+    assertThat(suspendsForSlowPeers(4)).isTrue();
+    assertThat(suspendsForSlowPeers(5)).isFalse();
+  }
+
+  /** Sends a request to each of {@code slowCount} peers, which reply once all have straggled. */
+  private boolean suspendsForSlowPeers(int slowCount) {
+    CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
+    List<Boolean> states = new ArrayList<>();
+    ExecutionPermit permit =
+        new ExecutionPermit() {
+          @Override
+          public void acquireLargePermit() {}
+
+          @Override
+          public void setSuspended(boolean suspends) {
+            states.add(suspends);
+            if (states.size() > slowCount) {
+              reply.complete(List.of(SubqueryResult.EMPTY));
+            }
+          }
+        };
+    Dispatcher dispatcher =
+        (_, _, _, _, listener) -> {
+          listener.handleStragglers();
+          return reply;
+        };
+    Execution execution =
+        createExecution(
+            dispatcher, network.addRoot(1, rowsByPeer), Deadline.afterMillis(60_000), permit);
+    execution.awaitFuture(
+        Execution.combineFutures(
+            IntStream.range(0, slowCount)
+                .mapToObj(
+                    index ->
+                        execution.sendSubqueries(
+                            List.of(createCommand("peer" + index, "echo")),
+                            new Selection(List.of(), null, 1),
+                            _ -> {}))
+                .toList()));
+    return states.get(slowCount);
   }
 
   @Test
