@@ -67,6 +67,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Caches under the members' writes](writes.md)
 - [Weak members](weak-members.md)
 - [Failure detection](failure-detection.md)
+- [One table of the peers' health, and one hedging policy](peer-health.md)
 - [The fixed cost of a query](query-overhead.md)
 - [Why so many members get a fetch](candidates.md)
 - [The cost of a record fetch at a member](member-fetch.md)
@@ -119,6 +120,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 - [The Raft library, and what had to be built around it](raft-library.md)
 - [Voters that resume by themselves](voter-recovery.md)
+- [Queries while a voter fails](voter-loss.md)
 - [Why a start without witnesses waits for all five voters](start-without-witnesses.md)
 - [Filling roles from volunteers](roles.md)
 - [Members without an inbound port](gateways.md)
