@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
 import org.peerquery.record.RecordPlan;
@@ -13,6 +14,7 @@ import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.NodeGoals;
 import org.peerquery.rewrite.feature.RecordGoals;
 import org.peerquery.rewrite.feature.StepTable;
+import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledPeer;
 import org.peerquery.rewrite.search.SearchContext;
 import org.peerquery.rewrite.search.SearchTrace;
@@ -33,6 +35,10 @@ final class RecordPlanner {
   private @Nullable StepTable storedSteps;
   private @Nullable FeatureTable stored;
 
+  /** Keeps the compiler from removing the reads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
   RecordPlanner(SearchTrace trace, int peerIndex, SearchContext context) {
     this.trace = trace;
     this.context = context;
@@ -50,9 +56,12 @@ final class RecordPlanner {
       @Nullable ColumnSelection selection, int columnCount, BitSet strictColumns) {
     for (int index = 0; index < origins.size(); index++) {
       Origin origin = origins.get(index);
-      NodeGoals inputs =
-          origin.readGoals(trace, trace.listGoalIndexes(origin.node()), selection, context);
-      if (inputs.findSkippedSource() != NodeGoals.NONE || !addInputs(inputs, index)) {
+      Supplier<NodeGoals> reader =
+          () -> origin.readGoals(trace, trace.listGoalIndexes(origin.node()), selection, context);
+      CompiledGraph.Edge edge = origin.edge();
+      if (edge == null
+          ? !addOwnGoals(reader.get(), index)
+          : !addEdgeGoals(context.getRestoredGoals(origin.node(), reader), edge, index)) {
         return null;
       }
     }
@@ -67,22 +76,32 @@ final class RecordPlanner {
     return label -> origins.get(label % origins.size()).getPath(trace, label / origins.size());
   }
 
-  private boolean addInputs(NodeGoals inputs, int originIndex) {
-    Origin origin = origins.get(originIndex);
-    StepTable edgeSteps = origin.edge() == null ? null : origin.createSteps(peer, context);
-    for (int index = 0; index < inputs.getSize(); index++) {
-      int label = inputs.getSource(index) * origins.size() + originIndex;
-      boolean isAdded =
-          edgeSteps == null
-              ? goals.addPlainGoal(inputs, index, label, context.getWorkspace())
-                  || addUnfoldings(inputs.restoreGoal(index, getArrivals()), label)
-              : followEdge(
-                  inputs.restoreGoal(index, context.getTable(origin.node())), edgeSteps, label);
-      if (!isAdded) {
-        return false;
-      }
+  private int createLabel(NodeGoals inputs, int goalIndex, int originIndex) {
+    return inputs.getSource(goalIndex) * origins.size() + originIndex;
+  }
+
+  private boolean addOwnGoals(NodeGoals inputs, int originIndex) {
+    boolean isComplete = inputs.findSkippedSource() == NodeGoals.NONE;
+    for (int index = 0; index < inputs.getSize() && isComplete; index++) {
+      int label = createLabel(inputs, index, originIndex);
+      isComplete =
+          goals.addPlainGoal(inputs, index, label, context.getWorkspace())
+              || addUnfoldings(inputs.restoreGoal(index, getArrivals()), label);
     }
-    return true;
+    return isComplete;
+  }
+
+  private boolean addEdgeGoals(
+      SearchContext.RestoredGoals inputs, CompiledGraph.Edge edge, int originIndex) {
+    boolean isComplete = inputs.source().findSkippedSource() == NodeGoals.NONE;
+    StepTable steps = StepTable.createBesideRelays(inputs.table(), edge.transition());
+    prefetchedSum += inputs.goals().length == 0 ? 0 : steps.prefetchAllEntries();
+    for (int index = 0; index < inputs.goals().length && isComplete; index++) {
+      isComplete =
+          followEdge(
+              inputs.goals()[index], steps, createLabel(inputs.source(), index, originIndex));
+    }
+    return isComplete;
   }
 
   private boolean followEdge(int[] goal, StepTable edgeSteps, int label) {

@@ -2,8 +2,10 @@ package org.peerquery.rewrite.factor;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -116,14 +118,17 @@ public final class RecordFactors {
     if (!transfer.isComplete() || transfer.isEmpty() || transfer.getNext() != null) {
       return null;
     }
-    Factor[] parts = new Factor[transfer.getSlotMap().getShapes().size()];
-    int[] firstSlots = new int[parts.length + 1];
-    for (int index = 0; index < parts.length; index++) {
-      parts[index] = transfer.getFactor(index);
-      firstSlots[index + 1] = firstSlots[index] + parts[index].getSlotCount();
+    int partCount = transfer.getSlotMap().getShapes().size();
+    int[] firstSlots = new int[partCount + 1];
+    List<Goal> goals = new ArrayList<>(partCount);
+    boolean canRemoveRows = false;
+    for (int index = 0; index < partCount; index++) {
+      Factor part = transfer.getFactor(index);
+      goals.add(part.getGoal());
+      canRemoveRows |= part.hasRequirement();
+      firstSlots[index + 1] = firstSlots[index] + part.getSlotCount();
     }
-    Goal join = Anchors.joinGoals(Arrays.stream(parts).map(Factor::getGoal).toList());
-    boolean canRemoveRows = Arrays.stream(parts).anyMatch(Factor::hasRequirement);
+    Goal join = Anchors.joinGoals(goals);
     ColumnMap slots = transfer.getSlotMap().getColumns().joinFactors(firstSlots);
     int[] columns = listCopiedColumns(factor, slots);
     if (columns != null) {

@@ -103,10 +103,31 @@ public final class NodeGoals {
   public int[] restoreGoal(int goalIndex, FeatureTable table) {
     int[] goal = goals.getGoal(goalIndex).clone();
     for (int index = 0; index < goal.length; index++) {
-      Projection projection = table.getProjections().importProjection(projections[goal[index]]);
-      goal[index] = table.internFeature(factorIds[goal[index]], projection.getId());
+      goal[index] = restoreFeature(goal[index], table);
     }
     return goal;
+  }
+
+  /** Returns all goals as {@link #restoreGoal} does, but numbers each feature once. */
+  public int[][] restoreGoals(FeatureTable table) {
+    int[] numbers = new int[featureCount];
+    for (int feature = 0; feature < featureCount; feature++) {
+      numbers[feature] = restoreFeature(feature, table);
+    }
+    int[][] restored = new int[getSize()][];
+    for (int goalIndex = 0; goalIndex < restored.length; goalIndex++) {
+      int[] goal = goals.getGoal(goalIndex).clone();
+      for (int index = 0; index < goal.length; index++) {
+        goal[index] = numbers[goal[index]];
+      }
+      restored[goalIndex] = goal;
+    }
+    return restored;
+  }
+
+  private int restoreFeature(int feature, FeatureTable table) {
+    Projection projection = table.getProjections().importProjection(projections[feature]);
+    return table.internFeature(factorIds[feature], projection.getId());
   }
 
   /** Returns the features of a goal, in an array that the caller must not modify. */

@@ -137,6 +137,13 @@ public final class StepTable {
     return sum;
   }
 
+  /** As {@link #prefetchEntries}, for all features of the target, which must not be empty. */
+  public long prefetchAllEntries() {
+    int[] features = new int[target.getSize()];
+    Arrays.setAll(features, feature -> feature);
+    return prefetchEntries(features);
+  }
+
   Transition getTransition(int transitionIndex) {
     return Objects.requireNonNull(transitions[transitionIndex]);
   }

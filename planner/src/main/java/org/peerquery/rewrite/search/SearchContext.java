@@ -2,7 +2,9 @@ package org.peerquery.rewrite.search;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -11,6 +13,7 @@ import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalContainment;
 import org.peerquery.rewrite.feature.GoalUnfolder;
+import org.peerquery.rewrite.feature.NodeGoals;
 import org.peerquery.rewrite.feature.ProjectionTable;
 import org.peerquery.rewrite.feature.StepTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -28,6 +31,12 @@ public final class SearchContext {
 
   private static final int NODE_CAPACITY = 16;
 
+  private static final int MIN_RETAINED_EDGE_COUNT = 6;
+
+  /** {@code goals} are those of {@code source}, as features of {@code table}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record RestoredGoals(NodeGoals source, FeatureTable table, int[][] goals) {}
+
   private final CompiledGraph graph;
   private final Workspace workspace = new Workspace();
   private final ProjectionTable projections;
@@ -37,6 +46,7 @@ public final class SearchContext {
   private final @Nullable StepTable[] stepsByNode;
   private final List<int[]> results = new ArrayList<>();
   private final BitSet nodesWithTables = new BitSet();
+  private final Map<CompiledGraph.Node, RestoredGoals> restoredGoals = new HashMap<>();
   private Deadline abortDeadline;
 
   /**
@@ -127,6 +137,25 @@ public final class SearchContext {
       index++;
     }
     return index;
+  }
+
+  /**
+   * Returns the goals that {@code reader} gives for {@code node}. Those of a node with many edges
+   * outlast {@link #discardTables}, since the last step at each of its neighbours needs them.
+   */
+  public RestoredGoals getRestoredGoals(CompiledGraph.Node node, Supplier<NodeGoals> reader) {
+    RestoredGoals restored = restoredGoals.get(node);
+    if (restored == null) {
+      NodeGoals goals = reader.get();
+      FeatureTable table =
+          new FeatureTable(
+              projections, graph.getPeer(node.getPeerIndex()).getFactors(), NODE_CAPACITY);
+      restored = new RestoredGoals(goals, table, goals.restoreGoals(table));
+      if (node.getEdges().size() >= MIN_RETAINED_EDGE_COUNT) {
+        restoredGoals.put(node, restored);
+      }
+    }
+    return restored;
   }
 
   public Workspace getWorkspace() {
