@@ -15,12 +15,13 @@ import org.peerquery.transport.Role;
 enum JvmProfile {
   /**
    * Evaluates subqueries and forwards queries. A small young generation bounds the pages that the
-   * heap touches.
+   * heap touches. A host runs hundreds, so each has few carriers of virtual threads.
    */
   ORDINARY(
       "evaluation",
       JvmProfile.SERIAL_OPTIONS
-          + " -Xms20m -Xmn4m -Xmx512m -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0"),
+          + " -Xms20m -Xmn4m -Xmx512m -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0"
+          + " -Djdk.virtualThreadScheduler.parallelism=2"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xmn96m -Xms160m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */

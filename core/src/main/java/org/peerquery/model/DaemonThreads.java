@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * OutOfMemoryError} that {@code -XX:+ExitOnOutOfMemoryError} does not cover.
  */
 public final class DaemonThreads {
+  /** A member has many executors, and the members of a host share its limit of threads. */
+  public static final long IDLE_TIMEOUT_MILLIS = 50;
+
   /** Parsing and planning recurse over the terms of a query. */
   private static final long QUERY_STACK_BYTES = 8 << 20;
 
@@ -50,8 +53,8 @@ public final class DaemonThreads {
     return new ThreadPoolExecutor(
         0,
         1,
-        10,
-        TimeUnit.SECONDS,
+        IDLE_TIMEOUT_MILLIS,
+        TimeUnit.MILLISECONDS,
         new LinkedBlockingQueue<>(),
         createReplaceableBuilder().name(threadName).factory());
   }

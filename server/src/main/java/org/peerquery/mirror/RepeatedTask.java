@@ -52,6 +52,11 @@ public final class RepeatedTask {
     if (!isQueued.getAndSet(true)
         && Tasks.submitTask(thread, this::runTask).isCompletedExceptionally()) {
       isQueued.set(false);
+      if (!thread.isShutdown()) {
+        // The operating system has refused a thread.
+        Tasks.scheduleUnlessDone(
+            new CompletableFuture<>(), timer, MIN_RETRY_MILLIS, this::requestRun);
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -86,16 +86,9 @@ public final class Publisher implements AutoCloseable {
       Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
 
   /** Replaced snapshots are deleted on time, also during a publish of hours. */
-  private final ScheduledExecutorService deletionThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("snapshot-deletion").daemon().factory());
+  private final ExecutorService deletionThread = Tasks.createPool("snapshot-deletion", 1, 2);
 
-  private final RepeatedTask deletion =
-      new RepeatedTask(
-          "delete a replaced snapshot",
-          this::deleteExpiredSnapshots,
-          deletionThread,
-          deletionThread);
+  private final RepeatedTask deletion;
   private final Semaphore wakeUps = new Semaphore(0);
 
   /** Shared by the commands that have arrived since the last publish began. */
@@ -126,13 +119,17 @@ public final class Publisher implements AutoCloseable {
       SnapshotStore store,
       MirrorService mirrors,
       LiveEvaluator live,
-      Path logFile)
+      Path logFile,
+      ScheduledExecutorService timer)
       throws IOException {
     this.name = name;
     this.registry = registry;
     this.catalog = catalog;
     this.store = store;
     this.live = live;
+    deletion =
+        new RepeatedTask(
+            "delete a replaced snapshot", this::deleteExpiredSnapshots, deletionThread, timer);
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
     isSwitchingMode = publishesSnapshots;
     log =

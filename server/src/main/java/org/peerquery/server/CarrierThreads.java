@@ -10,7 +10,8 @@ import org.peerquery.registry.protocol.Tasks;
  * with the virtual thread that it was about to run, or the queued ones never run.
  */
 final class CarrierThreads {
-  private static final int MAX_COUNT = 4;
+  private static final String PARALLELISM_PROPERTY = "jdk.virtualThreadScheduler.parallelism";
+  private static final int DEFAULT_MAX_COUNT = 4;
 
   /** The JDK ends the carriers once all of them have been idle for 30 s. */
   private static final long KEEP_ALIVE_INTERVAL_MILLIS = 10_000;
@@ -19,8 +20,11 @@ final class CarrierThreads {
 
   /** Must precede the first virtual thread of the process. */
   static void startCarriers() {
-    int count = Math.min(MAX_COUNT, Runtime.getRuntime().availableProcessors());
-    System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(count));
+    int count =
+        Math.min(
+            Integer.getInteger(PARALLELISM_PROPERTY, DEFAULT_MAX_COUNT),
+            Runtime.getRuntime().availableProcessors());
+    System.setProperty(PARALLELISM_PROPERTY, Integer.toString(count));
     System.setProperty("jdk.virtualThreadScheduler.maxPoolSize", Integer.toString(count));
     AtomicInteger missingCount = new AtomicInteger(count);
     Semaphore started = new Semaphore(0);

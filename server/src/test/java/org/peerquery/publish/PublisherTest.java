@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -133,7 +134,8 @@ final class PublisherTest {
               node.store(),
               node.service(),
               live,
-              directory.resolve("publish.state"))) {
+              directory.resolve("publish.state"),
+              GlobalEventExecutor.INSTANCE)) {
         publisher.startPublishing(() -> {});
         publisher.requestPublish().get();
         delaysCommits.set(true);
@@ -177,7 +179,8 @@ final class PublisherTest {
               node.store(),
               node.service(),
               live,
-              directory.resolve("publish.state"))) {
+              directory.resolve("publish.state"),
+              GlobalEventExecutor.INSTANCE)) {
         publisher.startPublishing(() -> {});
         waitUntil("the first commit is sent", () -> !delayedCommits.isEmpty());
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -221,7 +224,8 @@ final class PublisherTest {
               node.store(),
               node.service(),
               live,
-              directory.resolve("publish.state"))) {
+              directory.resolve("publish.state"),
+              GlobalEventExecutor.INSTANCE)) {
         publisher.startPublishing(() -> {});
         publisher.requestPublish().get();
         SqliteFixture.executeSql(directory, "ALTER TABLE t ADD note TEXT");
@@ -308,7 +312,8 @@ final class PublisherTest {
                     node.store(),
                     node.service(),
                     live,
-                    directory.resolve("publish.state"));
+                    directory.resolve("publish.state"),
+                    GlobalEventExecutor.INSTANCE);
             started.startPublishing(() -> {});
             return started;
           };
@@ -372,6 +377,7 @@ final class PublisherTest {
         new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters()),
         null,
         live,
-        directory.resolve("publish.state"));
+        directory.resolve("publish.state"),
+        GlobalEventExecutor.INSTANCE);
   }
 }

@@ -81,10 +81,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
   private final ExecutorService receiptPool = Tasks.createPool("registry-receipts", 1, 2);
-  private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
+  private final ExecutorService requestPool =
+      Tasks.createVirtualPool("registry-request", 16, 1_024);
 
   /** A change can wait for a leader until its deadline, and reads need none. */
-  private final ExecutorService changePool = Tasks.createPool("registry-change", 16, 1_024);
+  private final ExecutorService changePool = Tasks.createVirtualPool("registry-change", 16, 1_024);
 
   /**
    * Registers the registry's handlers with {@code transport}.

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -25,20 +26,31 @@ import org.peerquery.model.PeerQueryException;
  * Waiting and thread pools for the registry's blocking code, none of which runs on an event loop.
  */
 public final class Tasks {
-  private static final int IDLE_THREAD_SECONDS = 10;
-
   private Tasks() {}
 
   /** Creates a pool that holds no thread while it is idle. */
   public static ExecutorService createPool(String name, int threadCount, int queueCapacity) {
+    return createPool(Thread.ofPlatform().daemon().name(name + "-", 0), threadCount, queueCapacity);
+  }
+
+  /**
+   * Like {@link #createPool}, with virtual threads, for tasks that mostly wait for other members. A
+   * task that computes or uses the disk for long would block one of the few carrier threads.
+   */
+  public static ExecutorService createVirtualPool(String name, int threadCount, int queueCapacity) {
+    return createPool(Thread.ofVirtual().name(name + "-", 0), threadCount, queueCapacity);
+  }
+
+  private static ExecutorService createPool(
+      Thread.Builder threadBuilder, int threadCount, int queueCapacity) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
-            IDLE_THREAD_SECONDS,
-            TimeUnit.SECONDS,
+            DaemonThreads.IDLE_TIMEOUT_MILLIS,
+            TimeUnit.MILLISECONDS,
             new LinkedBlockingQueue<>(queueCapacity),
-            Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+            threadBuilder.factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
