@@ -82,7 +82,8 @@ final class Execution {
   private final boolean hasSeveralRounds;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Set<Runnable> timeoutActions = new HashSet<>();
-  private final Map<Object, List<PeerSubquery>> stragglingDispatches = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, List<PeerSubquery>> stragglingDispatches =
+      new IdentityHashMap<>();
   private final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Map<String, UnreachedReason> skippedPeers = new HashMap<>();
