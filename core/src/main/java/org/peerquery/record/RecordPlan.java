@@ -92,9 +92,7 @@ public final class RecordPlan {
       @Nullable SortRange range,
       Runnable workListener,
       ObjIntConsumer<Row> rowConsumer) {
-    List<Row> anchorRows =
-        records.listAnchorRows(fetch.getLocator().structure().anchor().getAnchorTable());
-    if (anchorRows.isEmpty()) {
+    if (records.isEmpty()) {
       return;
     }
     FeatureValues values =
@@ -113,9 +111,21 @@ public final class RecordPlan {
     int[] sortFeatures = listFeatures(fetch, range == null ? -1 : range.getKey().column());
     int[] filteredFeatures =
         listFeatures(fetch, filters.isEmpty() ? -1 : filters.getFirst().column());
-    for (Row anchorRow : anchorRows) {
+    boolean filtersSortColumn =
+        range != null
+            && filters.stream().anyMatch(filter -> filter.column() == range.getKey().column());
+    int anchorTable = fetch.getLocator().structure().anchor().getAnchorTable();
+    for (Row anchorRow :
+        range == null
+            ? records.listAnchorRows(anchorTable)
+            : records.listPageAnchorRows(anchorTable, values, sortFeatures, range)) {
       values.selectRecord(anchorRow);
-      if ((range == null || range.acceptValue(values.findFirstValue(sortFeatures, range.getKey())))
+      // The unfiltered value also bounds the records that are not listed.
+      if ((range == null
+              || (range.acceptValue(values.findFirstValue(sortFeatures, range.getKey(), false))
+                  && (!filtersSortColumn
+                      || range.acceptValue(
+                          values.findFirstValue(sortFeatures, range.getKey(), true)))))
           && (filters.isEmpty() || hasAnyMatch(values, filteredFeatures))) {
         translator.translateRecord(fetch.getGoalIndexes());
       }

@@ -61,6 +61,13 @@ final class RecordTranslator {
 
   private void offerGoal(int goalIndex) {
     int[] goal = goals.get(goalIndex);
+    // No row can subsume those of the first goal, so its tests may as well precede its conversions.
+    for (int index = 0; index < goal.length && keptCount == 0; index++) {
+      int feature = goal[index];
+      if (values.hasCells(feature) ? values.isKnownEmpty(feature) : !values.hasMatch(feature)) {
+        return;
+      }
+    }
     long signature = 0;
     for (int feature : goal) {
       if (values.hasCells(feature) ? !values.hasMatch(feature) : values.isKnownEmpty(feature)) {
