@@ -77,10 +77,6 @@ final class FeatureValues {
     bitCount = 0;
   }
 
-  RecordFeature getFeature(int feature) {
-    return features.get(feature);
-  }
-
   boolean hasCells(int feature) {
     return hasCells[feature];
   }
@@ -127,10 +123,8 @@ final class FeatureValues {
   /**
    * Returns a value that, in the order of {@code key}, follows none which {@code sortFeatures} give
    * its column. It skips the guards, which take most of the time and can only make a value NULL.
-   *
-   * @param isFiltered whether only the values count that pass the filters
    */
-  @Nullable Object findFirstValue(int[] sortFeatures, SortKey key, boolean isFiltered) {
+  @Nullable Object findFirstValue(int[] sortFeatures, SortKey key) {
     Object first = null;
     for (int feature : sortFeatures) {
       workListener.run();
@@ -143,7 +137,7 @@ final class FeatureValues {
                 ? null
                 : Terms.evaluateTerm(cell.conversion().term(), arguments, calls);
         if (RowOrder.compareCells(value, first, key.descending()) < 0
-            && (!isFiltered || acceptsCell(key.column(), value))) {
+            && acceptsCell(key.column(), value)) {
           first = value;
         }
       }

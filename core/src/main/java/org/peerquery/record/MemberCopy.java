@@ -14,16 +14,13 @@ import org.peerquery.model.Row;
 
 /**
  * The copied tables of one state of a member. They answer a fetch without a request, whatever its
- * values. See journal/table-copies.md. Thread-safe; only indexes and memos change.
+ * values. See journal/table-copies.md. Thread-safe; only the tables' indexes change.
  */
 public final class MemberCopy {
   public static final MemberCopy EMPTY = new MemberCopy(null, new TableCopy[0]);
 
   /** A locator's joins may pass through this many rows for each record, as with roles. */
   private static final int ROWS_PER_RECORD = 4;
-
-  /** The {@link SortKeys} may take this fraction of the tables' memory. */
-  private static final int SORT_KEY_SHARE_DIVISOR = 4;
 
   /** A condition of a locator, on the rows of {@code table}. */
   private record Condition(TableCopy table, Term term, Domain domain) {}
@@ -34,12 +31,9 @@ public final class MemberCopy {
   /** The part of a {@linkplain RecordSchema shape} for the columns of {@code tables}. */
   private final BitSet columnIds = new BitSet();
 
-  private final SortKeys sortKeys;
-
   private MemberCopy(@Nullable RecordSchema schema, @Nullable TableCopy[] tables) {
     this.schema = schema;
     this.tables = tables;
-    sortKeys = new SortKeys(countTableBytes() / SORT_KEY_SHARE_DIVISOR);
     for (TableCopy table : tables) {
       if (table != null && schema != null) {
         int firstId = schema.getColumnId(table.getTableIndex(), 0);
@@ -65,10 +59,6 @@ public final class MemberCopy {
   }
 
   public long getByteCount() {
-    return countTableBytes() + sortKeys.getMaxByteCount();
-  }
-
-  private long countTableBytes() {
     return Arrays.stream(tables).mapToLong(table -> table == null ? 0 : table.getByteCount()).sum();
   }
 
@@ -135,7 +125,7 @@ public final class MemberCopy {
     }
     return anchors == null || anchors.cardinality() > maxRecordCount
         ? null
-        : new CopiedRecords(tables, sortKeys, anchors);
+        : new CopiedRecords(tables, anchors);
   }
 
   /** Follows {@code path} back from {@code endRows}. Null stands for too many rows. */

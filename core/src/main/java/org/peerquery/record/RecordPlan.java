@@ -92,7 +92,9 @@ public final class RecordPlan {
       @Nullable SortRange range,
       Runnable workListener,
       ObjIntConsumer<Row> rowConsumer) {
-    if (records.isEmpty()) {
+    List<Row> anchorRows =
+        records.listAnchorRows(fetch.getLocator().structure().anchor().getAnchorTable());
+    if (anchorRows.isEmpty()) {
       return;
     }
     FeatureValues values =
@@ -111,21 +113,9 @@ public final class RecordPlan {
     int[] sortFeatures = listFeatures(fetch, range == null ? -1 : range.getKey().column());
     int[] filteredFeatures =
         listFeatures(fetch, filters.isEmpty() ? -1 : filters.getFirst().column());
-    boolean filtersSortColumn =
-        range != null
-            && filters.stream().anyMatch(filter -> filter.column() == range.getKey().column());
-    int anchorTable = fetch.getLocator().structure().anchor().getAnchorTable();
-    for (Row anchorRow :
-        range == null
-            ? records.listAnchorRows(anchorTable)
-            : records.listPageAnchorRows(anchorTable, values, sortFeatures, range)) {
+    for (Row anchorRow : anchorRows) {
       values.selectRecord(anchorRow);
-      // The unfiltered value also bounds the records that are not listed.
-      if ((range == null
-              || (range.acceptValue(values.findFirstValue(sortFeatures, range.getKey(), false))
-                  && (!filtersSortColumn
-                      || range.acceptValue(
-                          values.findFirstValue(sortFeatures, range.getKey(), true)))))
+      if ((range == null || range.acceptValue(values.findFirstValue(sortFeatures, range.getKey())))
           && (filters.isEmpty() || hasAnyMatch(values, filteredFeatures))) {
         translator.translateRecord(fetch.getGoalIndexes());
       }

@@ -10,15 +10,6 @@ public abstract sealed class RecordSource permits RecordSet, CopiedRecords {
   /** {@code tableIndex} is that of the fetch's anchor. */
   abstract List<Row> listAnchorRows(int tableIndex);
 
-  /**
-   * Like {@link #listAnchorRows}, but may omit rows whose first value in {@code sortFeatures} lies
-   * beyond {@code range}, except for the least such value.
-   */
-  List<Row> listPageAnchorRows(
-      int tableIndex, FeatureValues values, int[] sortFeatures, SortRange range) {
-    return listAnchorRows(tableIndex);
-  }
-
   /** Returns at least the rows that have {@code key} in {@code column}. */
   abstract List<Row> findCandidateRows(int tableIndex, int column, Object key);
 }

@@ -23,10 +23,6 @@ public final class SortRange {
     return key;
   }
 
-  Object getLastValue() {
-    return lastValue;
-  }
-
   public boolean acceptValue(@Nullable Object value) {
     if (RowOrder.compareCells(value, lastValue, key.descending()) <= 0) {
       return true;
