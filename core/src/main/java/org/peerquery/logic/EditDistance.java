@@ -9,8 +9,16 @@ public final class EditDistance {
   /** The cost is exponential in {@code maxEditCount}, and linear in the lengths. */
   public static boolean isWithinEdits(String left, String right, int maxEditCount) {
     return Math.abs(left.length() - right.length()) <= 2 * maxEditCount
-        && isWithinEdits(
-            left.codePoints().toArray(), 0, right.codePoints().toArray(), 0, maxEditCount);
+        && isWithinEdits(listCodePoints(left), 0, listCodePoints(right), 0, maxEditCount);
+  }
+
+  private static int[] listCodePoints(String text) {
+    int[] codePoints = new int[text.codePointCount(0, text.length())];
+    for (int index = 0, offset = 0; index < codePoints.length; index++) {
+      codePoints[index] = text.codePointAt(offset);
+      offset += Character.charCount(codePoints[index]);
+    }
+    return codePoints;
   }
 
   private static boolean isWithinEdits(

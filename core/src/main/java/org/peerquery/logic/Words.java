@@ -34,8 +34,8 @@ public final class Words {
   private static final @Nullable CodePointSpelling[] CACHE =
       new CodePointSpelling[CACHE_SLOT_COUNT];
 
-  /** For each character of Latin-1, the one character that is both its spellings, or 0. */
-  private static final char[] LATIN_SPELLINGS = new char[256];
+  /** Up to Latin Extended-A, the one character that is both its spellings, or 0. */
+  private static final char[] LATIN_SPELLINGS = new char[0x180];
 
   static {
     for (int codePoint = 0; codePoint < LATIN_SPELLINGS.length; codePoint++) {
@@ -70,10 +70,19 @@ public final class Words {
             EvaluationMeter.STEPS_PER_CONVERSION * CHARGE_INTERVAL,
             first.capacity() + (second == null ? 0L : second.capacity()));
       }
+      char latin = findLatinSpelling(text.charAt(index));
+      if (latin != 0) {
+        first.append(latin);
+        if (second != null) {
+          second.append(latin);
+        }
+        index++;
+        continue;
+      }
       CodePointSpelling spelling = findSpelling(text.codePointAt(index));
       index += Character.charCount(spelling.codePoint);
       if (second == null && spelling.second.length() > spelling.first.length()) {
-        second = new StringBuilder(first);
+        second = new StringBuilder(first.capacity() + 1).append(first);
       }
       first.append(spelling.first);
       if (second != null) {
@@ -89,13 +98,16 @@ public final class Words {
   private static @Nullable String spellLatinText(String text) {
     char[] characters = text.toCharArray();
     for (int index = 0; index < characters.length; index++) {
-      char character = characters[index];
-      characters[index] = character < LATIN_SPELLINGS.length ? LATIN_SPELLINGS[character] : 0;
+      characters[index] = findLatinSpelling(characters[index]);
       if (characters[index] == 0) {
         return null;
       }
     }
     return new String(characters);
+  }
+
+  private static char findLatinSpelling(char character) {
+    return character < LATIN_SPELLINGS.length ? LATIN_SPELLINGS[character] : 0;
   }
 
   /** Splits a result of {@link #spellText}. */

@@ -49,6 +49,9 @@ final class FeatureValues {
   /** By filter, the last value that it has accepted. Most records of a fetch have the same. */
   private final @Nullable Object[] acceptedValues;
 
+  /** By filter, the last value that it has rejected. Several features of a record have the same. */
+  private final @Nullable Object[] rejectedValues;
+
   FeatureValues(
       List<RecordFeature> features,
       BitSet strictColumns,
@@ -64,6 +67,7 @@ final class FeatureValues {
     cellTuples = new Object[features.size()][][];
     signatures = new long[features.size()];
     acceptedValues = new Object[filters.size()];
+    rejectedValues = new Object[filters.size()];
     hasCells = new boolean[features.size()];
     for (int feature = 0; feature < hasCells.length; feature++) {
       hasCells[feature] = !features.get(feature).cells().isEmpty();
@@ -122,7 +126,8 @@ final class FeatureValues {
 
   /**
    * Returns a value that, in the order of {@code key}, follows none which {@code sortFeatures} give
-   * its column. It skips the guards, which take most of the time and can only make a value NULL.
+   * its column. It skips the guards and filters, which take most of the time and only remove
+   * values.
    */
   @Nullable Object findFirstValue(int[] sortFeatures, SortKey key) {
     Object first = null;
@@ -136,8 +141,7 @@ final class FeatureValues {
             arguments == null
                 ? null
                 : Terms.evaluateTerm(cell.conversion().term(), arguments, calls);
-        if (RowOrder.compareCells(value, first, key.descending()) < 0
-            && acceptsCell(key.column(), value)) {
+        if (RowOrder.compareCells(value, first, key.descending()) < 0) {
           first = value;
         }
       }
@@ -237,7 +241,8 @@ final class FeatureValues {
     for (int index = 0; index < acceptedValues.length; index++) {
       Selection.Filter filter = filters.get(index);
       if (filter.column() == column && (value == null || !value.equals(acceptedValues[index]))) {
-        if (!filter.domain().contains(value)) {
+        if (Objects.equals(value, rejectedValues[index]) || !filter.domain().contains(value)) {
+          rejectedValues[index] = value;
           return false;
         }
         acceptedValues[index] = value;

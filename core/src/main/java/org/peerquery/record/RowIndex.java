@@ -1,6 +1,5 @@
 package org.peerquery.record;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -8,20 +7,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
-import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Term;
-import org.peerquery.logic.Terms;
-import org.peerquery.logic.WordPattern;
-import org.peerquery.logic.WordPostings;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Values;
 
-/** Finds the rows of a {@link TableCopy} by the value of one term. It holds no value. Immutable. */
-sealed interface RowIndex {
+/** Finds the rows of a {@link TableCopy} by the value of one term. Immutable. */
+interface RowIndex {
   enum Kind {
     KEYS,
     WORDS,
@@ -47,7 +41,7 @@ sealed interface RowIndex {
     if (domain.findRequiredPeriod() != null) {
       return Kind.PERIODS;
     }
-    if (!Words.listWords(domain).isEmpty()) {
+    if (Vocabulary.servesDomain(domain)) {
       return Kind.WORDS;
     }
     return intervals.getFirst().equals(Interval.ALL) ? null : Kind.ORDER;
@@ -56,14 +50,10 @@ sealed interface RowIndex {
   static RowIndex buildIndex(Kind kind, TableCopy table, Term term) {
     return switch (kind) {
       case KEYS -> new Keys(table, term);
-      case WORDS -> new Words(table, term);
+      case WORDS -> new Vocabulary(table, term);
       case PERIODS -> new Periods(table, term);
       case ORDER -> new Order(table, term);
     };
-  }
-
-  private static @Nullable Object computeValue(TableCopy table, Term term, int rowIndex) {
-    return Terms.evaluateTerm(term, table.readCells(rowIndex));
   }
 
   /** A hash table. */
@@ -87,7 +77,7 @@ sealed interface RowIndex {
       long[] hashes = new long[rowCount];
       BitSet valuedRows = new BitSet(rowCount);
       for (int row = 0; row < rowCount; row++) {
-        Object value = computeValue(table, term, row);
+        Object value = table.computeValue(term, row);
         if (value != null) {
           valuedRows.set(row);
           hashes[row] = hashKey(value);
@@ -137,47 +127,6 @@ sealed interface RowIndex {
     }
   }
 
-  final class Words implements RowIndex {
-    private final int rowCount;
-    private final long[] postings;
-
-    Words(TableCopy table, Term term) {
-      rowCount = table.getRowCount();
-      LongStream.Builder unsorted = LongStream.builder();
-      for (int row = 0; row < rowCount; row++) {
-        if (computeValue(table, term, row) instanceof String text) {
-          var _ = WordPostings.addPostings(text, row, unsorted);
-        }
-      }
-      postings = unsorted.build().toArray();
-      Arrays.sort(postings);
-    }
-
-    @Override
-    public BitSet findRows(Domain domain) {
-      return WordPostings.findTexts(postings, rowCount, listWords(domain));
-    }
-
-    @Override
-    public long getByteCount() {
-      return (long) Long.BYTES * postings.length;
-    }
-
-    /** Lists the indexed words and prefixes that each value of {@code domain} has. */
-    private static List<WordPattern.Word> listWords(Domain domain) {
-      List<WordPattern.Word> words = new ArrayList<>(domain.listRequiredWords());
-      for (LikePattern like : domain.listRequiredLikes()) {
-        for (LikePattern.WordPart part : like.listWordParts()) {
-          if (part.startsWord()) {
-            words.add(part.toWord());
-          }
-        }
-      }
-      words.removeIf(word -> !WordPostings.isIndexed(word));
-      return words;
-    }
-  }
-
   /** The first and last epoch day of each row's period. */
   final class Periods implements RowIndex {
     private final int[] firstDays;
@@ -190,7 +139,7 @@ sealed interface RowIndex {
       lastDays = new int[firstDays.length];
       for (int row = 0; row < firstDays.length; row++) {
         DatePeriod period =
-            computeValue(table, term, row) instanceof String text
+            table.computeValue(term, row) instanceof String text
                 ? DatePeriod.parsePeriod(text)
                 : null;
         firstDays[row] = period == null ? 0 : period.getFirstEpochDay();
@@ -228,7 +177,7 @@ sealed interface RowIndex {
       this.table = table;
       this.term = term;
       @Nullable Object[] values = new Object[table.getRowCount()];
-      Arrays.setAll(values, row -> computeValue(table, term, row));
+      Arrays.setAll(values, row -> table.computeValue(term, row));
       sortedRows =
           IntStream.range(0, values.length)
               .filter(row -> values[row] != null)
@@ -262,7 +211,7 @@ sealed interface RowIndex {
       int low = 0;
       for (int high = sortedRows.length; low < high; ) {
         int middle = (low + high) >>> 1;
-        Object value = Objects.requireNonNull(computeValue(table, term, sortedRows[middle]));
+        Object value = Objects.requireNonNull(table.computeValue(term, sortedRows[middle]));
         if (interval.locateValue(value) < (includesInterval ? 1 : 0)) {
           low = middle + 1;
         } else {

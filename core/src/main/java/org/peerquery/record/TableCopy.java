@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
 import org.peerquery.wire.PackedValues;
 
@@ -73,7 +74,11 @@ public final class TableCopy {
     return new Row(readCells(rowIndex));
   }
 
-  @Nullable Object[] readCells(int rowIndex) {
+  @Nullable Object computeValue(Term term, int rowIndex) {
+    return Terms.evaluateTerm(term, readCells(rowIndex));
+  }
+
+  private @Nullable Object[] readCells(int rowIndex) {
     return PackedValues.unpackCells(bytes, offsets[rowIndex], offsets[rowIndex + 1]);
   }
 

@@ -5,20 +5,32 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.WordPostings;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.logic.Words;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
  * The texts of one column: either the distinct ones, which are keys for the column's own index, or
- * that of each row with its row id. It finds those of a {@code MATCH} by their {@link
- * WordPostings}, and decodes only those. Immutable.
+ * that of each row with its row id. It finds those of a {@code MATCH}. Immutable.
+ *
+ * <p>A <i>posting</i> has the key of a word in its high half, and the index of a text in its low
+ * half. A key starts with a hash of the word's first 3 characters, and then one of its first 5. So
+ * the sorted postings of a word or a prefix are adjacent, and a search decodes only their texts.
  */
 final class WordDictionary {
+  private static final int SHORT_PREFIX_LENGTH = 3;
+  private static final int SHORT_PREFIX_BITS = 15;
+  private static final int LONG_PREFIX_LENGTH = 5;
+  private static final int LONG_PREFIX_BITS = 7;
+  private static final int WHOLE_WORD_BITS = 8;
+
   /** After a longer run of deleted texts, all later texts are spelled again. */
   private static final int MAX_SKIPPED_COUNT = 64;
 
@@ -62,7 +74,10 @@ final class WordDictionary {
         newIndexes[knownIndex] = textCount + 1;
         previousIndex = knownIndex + 1;
       } else {
-        newPostingCount += WordPostings.addPostings(text, textCount, newPostings);
+        Set<String> words = new HashSet<>();
+        Words.spellText(text).forEach(spelling -> words.addAll(Words.splitWords(spelling)));
+        words.forEach(word -> newPostings.add(computeKey(word) << Integer.SIZE | textCount));
+        newPostingCount += words.size();
       }
       texts.writeBytes(bytes);
       offsets.add(texts.size());
@@ -118,8 +133,15 @@ final class WordDictionary {
    * are more than {@code maxCount}.
    */
   @Nullable List<Object> findKeys(Domain domain, int maxCount, WorkBudget budget) {
-    BitSet candidates =
-        WordPostings.findTexts(postings, getTextCount(), domain.listRequiredWords());
+    BitSet candidates = new BitSet(getTextCount());
+    candidates.set(0, getTextCount());
+    for (WordPattern.Word word : domain.listRequiredWords()) {
+      if (word.maxEditCount() == 0) {
+        BitSet found = new BitSet(getTextCount());
+        word.spellings().forEach(spelling -> collectTexts(spelling, word.isPrefix(), found));
+        candidates.and(found);
+      }
+    }
     List<Object> matches = new ArrayList<>();
     for (int index = candidates.nextSetBit(0);
         index >= 0 && matches.size() <= maxCount;
@@ -135,6 +157,26 @@ final class WordDictionary {
     return matches.size() > maxCount ? null : matches;
   }
 
+  /** Sets in {@code indexes} at least each text that has {@code word}. */
+  private void collectTexts(String word, boolean isPrefix, BitSet indexes) {
+    if (isPrefix && word.length() < SHORT_PREFIX_LENGTH) {
+      indexes.set(0, getTextCount());
+      return;
+    }
+    int openBits =
+        !isPrefix
+            ? 0
+            : WHOLE_WORD_BITS + (word.length() < LONG_PREFIX_LENGTH ? LONG_PREFIX_BITS : 0);
+    int shift = openBits + Integer.SIZE;
+    long knownBits = computeKey(word) >>> openBits;
+    // No posting has the index -1, so the search returns the insertion point.
+    for (int position = -1 - Arrays.binarySearch(postings, (knownBits << shift) - 1);
+        position < postings.length && postings[position] >>> shift == knownBits;
+        position++) {
+      indexes.set((int) postings[position]);
+    }
+  }
+
   private int getTextCount() {
     return offsets.length - 1;
   }
@@ -148,6 +190,21 @@ final class WordDictionary {
       }
     }
     return -1;
+  }
+
+  private static long computeKey(String word) {
+    long prefixBits =
+        hashPrefix(word, SHORT_PREFIX_LENGTH, SHORT_PREFIX_BITS) << LONG_PREFIX_BITS
+            | hashPrefix(word, LONG_PREFIX_LENGTH, LONG_PREFIX_BITS);
+    return prefixBits << WHOLE_WORD_BITS | hashPrefix(word, word.length(), WHOLE_WORD_BITS);
+  }
+
+  private static long hashPrefix(String word, int length, int bitCount) {
+    long hash = bitCount;
+    for (int index = 0; index < Math.min(length, word.length()); index++) {
+      hash = (hash + word.charAt(index)) * 0x9E3779B97F4A7C15L;
+    }
+    return hash >>> (Long.SIZE - bitCount);
   }
 
   private static long countBytes(
