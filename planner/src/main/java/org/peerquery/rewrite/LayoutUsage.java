@@ -1,16 +1,20 @@
 package org.peerquery.rewrite;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,10 +40,8 @@ final class LayoutUsage {
 
   private record RemoteColumn(String peer, ColumnId column) {}
 
-  /** How many mappings away the roles are sought that a mapping copies. */
-  private static final int MAX_COPY_DEPTH = 2;
-
-  private static final int MAX_COPY_COUNT = 2;
+  /** Bounds the search for the roles that mappings copy. */
+  private static final int MAX_VISITED_PEER_COUNT = 24;
 
   /**
    * A foreign key, a role and a value. The only value of a table, such as a language, is no role.
@@ -216,26 +218,33 @@ final class LayoutUsage {
     if (columnCount < MIN_ROLE_TABLE_WIDTH) {
       return null;
     }
-    Roles roles = findLiteralRoles(table, MAX_COPY_DEPTH);
+    Roles roles = findMostCodes(literals, table);
+    roles = roles != null ? roles : findCopiedRoles(table);
     return roles != null ? roles : findMostCodes(listedCodes, table);
   }
 
-  private @Nullable Roles findLiteralRoles(int table, int depth) {
-    Roles own = findMostCodes(literals, table);
-    if (own != null || depth == 0) {
-      return own;
-    }
-    Map<String, LayoutUsage> neighbors = new HashMap<>();
-    for (ColumnId column : listColumns(table).toList()) {
-      for (RemoteColumn remote :
-          copies.getOrDefault(column, Set.of()).stream().limit(MAX_COPY_COUNT).toList()) {
-        Roles roles =
-            neighbors
-                .computeIfAbsent(remote.peer(), peer -> new LayoutUsage(graph, peer))
-                .findLiteralRoles(remote.column().tableIndex(), depth - 1);
-        if (roles != null && roles.column().equals(remote.column())) {
-          return new Roles(column, roles.codes());
-        }
+  /** Follows the copies of each column, the nearest first, to one that has roles. */
+  private @Nullable Roles findCopiedRoles(int table) {
+    Map<RemoteColumn, ColumnId> origins = new HashMap<>();
+    Deque<RemoteColumn> pending = new ArrayDeque<>();
+    BiConsumer<Set<RemoteColumn>, ColumnId> visitor =
+        (columns, origin) ->
+            columns.stream()
+                .filter(column -> origins.putIfAbsent(column, origin) == null)
+                .forEach(pending::add);
+    listColumns(table).forEach(id -> visitor.accept(copies.getOrDefault(id, Set.of()), id));
+    Map<String, LayoutUsage> usages = new HashMap<>();
+    while (!pending.isEmpty() && usages.size() < MAX_VISITED_PEER_COUNT) {
+      RemoteColumn remote = pending.removeFirst();
+      ColumnId origin = Objects.requireNonNull(origins.get(remote));
+      LayoutUsage usage =
+          usages.computeIfAbsent(remote.peer(), peer -> new LayoutUsage(graph, peer));
+      Roles roles = usage.findMostCodes(usage.literals, remote.column().tableIndex());
+      if (roles != null && roles.column().equals(remote.column())) {
+        return new Roles(origin, roles.codes());
+      }
+      if (roles == null) {
+        visitor.accept(usage.copies.getOrDefault(remote.column(), Set.of()), origin);
       }
     }
     return null;

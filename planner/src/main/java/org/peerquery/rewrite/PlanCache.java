@@ -147,6 +147,13 @@ final class PlanCache {
     return entry != null && findCurrentPlan(entry, graph) != null;
   }
 
+  /** Returns whether the plan of {@code root} needs only a small repair for {@code graph}. */
+  boolean hasRecentPlan(RootGoal root, CompiledGraph graph) {
+    Entry entry = entries.getIfPresent(root);
+    VersionedPlan plan = entry == null || entry.lock.isLocked() ? null : entry.plan;
+    return plan != null && GoalPlanner.isSmallRepair(plan.result().search(), graph);
+  }
+
   void discardPlan(RootGoal root) {
     entries.invalidate(root);
   }

@@ -60,6 +60,7 @@ final class PlanSharing {
   private final PlanCache plans;
   private final PlanCache wideCache;
   private final WidePlans widePlans;
+  private final FrequentGoals frequentGoals;
   private final boolean sharesAlways;
   private final Cache<RootGoal, Projection> projections;
   private final Cache<GoalFamily.Key, GoalFamily> families =
@@ -79,7 +80,8 @@ final class PlanSharing {
     this.plans = plans;
     this.wideCache = wideCache;
     this.sharesAlways = sharesAlways;
-    widePlans = new WidePlans(wideCache);
+    frequentGoals = new FrequentGoals(plans);
+    widePlans = new WidePlans(wideCache, frequentGoals);
     projections =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -94,6 +96,7 @@ final class PlanSharing {
   /** Drops the projected plans, which are not repaired. */
   void setNewestGraph(CompiledGraph graph) {
     widePlans.setNewestGraph(graph);
+    frequentGoals.clearDueGoals();
     projections.invalidateAll();
   }
 
@@ -101,15 +104,17 @@ final class PlanSharing {
   GoalPlanner.Result getPlan(
       RootGoal root, CompiledGraph graph, Deadline deadline, SearchScheduler searches) {
     widePlans.offerSearches(searches);
+    if ((graph.getEdges().size() < MIN_EDGE_COUNT && !sharesAlways)
+        || plans.hasCurrentPlan(root, graph)) {
+      return plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+    }
     Projection known = projections.getIfPresent(root);
     boolean isCurrent = known != null && known.graph() == graph;
     if (known != null && isCurrent && !known.search().hasLimitedPeer()) {
-      return known.result();
+      return useProjection(root, known);
     }
     RootParts parts =
-        isCurrent
-                || (graph.getEdges().size() < MIN_EDGE_COUNT && !sharesAlways)
-                || plans.hasCurrentPlan(root, graph)
+        isCurrent || (!sharesAlways && plans.hasRecentPlan(root, graph))
             ? null
             : splitRoot(root, graph, deadline);
     if (parts == null) {
@@ -125,16 +130,22 @@ final class PlanSharing {
     Projection projection =
         wide == null ? null : projectPlan(parts, family, wide, graph, deadline, searches);
     if (projection != null) {
-      plans.discardPlan(root);
       projections.put(root, projection);
       projection
           .search()
           .setGrowthListener(() -> projections.asMap().replace(root, projection, projection));
-      return projection.result();
+      return useProjection(root, projection);
     }
     return wide == null
         ? searchDirectly(root, family, parts, graph, deadline, searches)
         : plans.getPlan(root, graph, SearchLimit.NONE, deadline, searches);
+  }
+
+  private GoalPlanner.Result useProjection(RootGoal root, Projection projection) {
+    if (!sharesAlways) {
+      frequentGoals.recordProjection(root, projection.graph());
+    }
+    return projection.result();
   }
 
   /** Records the search in {@code family}, which has no wide plan for {@code parts}. */

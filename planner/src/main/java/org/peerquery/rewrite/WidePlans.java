@@ -19,6 +19,9 @@ final class WidePlans {
 
   private final PlanCache plans;
 
+  /** Their searches share the background threads, and come last. */
+  private final FrequentGoals frequentGoals;
+
   /** The families that need a new wide goal. */
   private final Set<GoalFamily> dueFamilies = ConcurrentHashMap.newKeySet();
 
@@ -29,7 +32,8 @@ final class WidePlans {
 
   private volatile @Nullable CompiledGraph newestGraph;
 
-  WidePlans(PlanCache plans) {
+  WidePlans(PlanCache plans, FrequentGoals frequentGoals) {
+    this.frequentGoals = frequentGoals;
     this.plans = plans;
   }
 
@@ -45,7 +49,7 @@ final class WidePlans {
 
   /** The scheduler can drop an offer, so each query repeats it. */
   void offerSearches(SearchScheduler searches) {
-    if (!dueFamilies.isEmpty() || !outdatedFamilies.isEmpty()) {
+    if (!dueFamilies.isEmpty() || !outdatedFamilies.isEmpty() || frequentGoals.hasDueGoal()) {
       searches.offerBackgroundSearch(() -> runSearches(TIMEOUT_MILLIS));
     }
   }
@@ -69,7 +73,7 @@ final class WidePlans {
       } else if (due != null) {
         searchWideGoal(due, deadline);
         usedFamilies.add(due);
-      } else {
+      } else if (!frequentGoals.runSearch(deadline)) {
         return;
       }
     }

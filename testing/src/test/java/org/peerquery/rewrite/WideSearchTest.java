@@ -2,6 +2,7 @@ package org.peerquery.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.generate.GeneratedNetwork;
@@ -22,7 +23,7 @@ final class WideSearchTest {
   private final GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.createDefault(1, 80));
   private final MappingGraph graph = network.createGraph();
   private final Workload workload = new Workload(network, 1);
-  private final Planner planner = new Planner();
+  private Planner planner = new Planner();
 
   @Test
   void mostNewShapesAreProjectedOnceABackgroundSearchCanRun() {
@@ -31,14 +32,44 @@ final class WideSearchTest {
     assertThat(countProjectedPlans(SearchScheduler.SYNCHRONOUS)).isGreaterThan(QUERY_COUNT / 2);
   }
 
+  @Test
+  void mostShapesOfAPreparedAskerAreProjectedFromItsFirstQueryOn() {
+    planner.prepareAsker(graph, network.getPeerNames().get(ASKER));
+
+    assertThat(countProjectedPlans(SearchScheduler.IMMEDIATE)).isGreaterThan(QUERY_COUNT * 9 / 10);
+  }
+
+  @Test
+  void askerIsNotPreparedWithoutMemoryForItsPlan() {
+    planner = new Planner(/* heapBytes= */ 0);
+    planner.prepareAsker(graph, network.getPeerNames().get(ASKER));
+
+    assertThat(planner.measureMemoBytes(graph)).isLessThan(100_000);
+  }
+
+  @Test
+  void frequentShapeGetsItsOwnPlanInTheBackground() {
+    planner.prepareAsker(graph, network.getPeerNames().get(ASKER));
+    LetterQuery query = workload.createFullQuery(ASKER, 0);
+
+    List<Boolean> projections =
+        IntStream.range(0, 12)
+            .mapToObj(_ -> isProjected(planQuery(query, SearchScheduler.SYNCHRONOUS)))
+            .toList();
+
+    assertThat(projections).startsWith(true, true, true).endsWith(false, false, false);
+  }
+
+  private static boolean isProjected(QueryPlan plan) {
+    return plan.goalPlans().values().stream()
+        .anyMatch(each -> each.statistics().rewritingCount() == 0);
+  }
+
   private long countProjectedPlans(SearchScheduler scheduler) {
     return IntStream.range(0, QUERY_COUNT)
         .mapToObj(
             person -> planQuery(workload.drawQuery(QueryKind.NEW_SHAPE, ASKER, person), scheduler))
-        .filter(
-            plan ->
-                plan.goalPlans().values().stream()
-                    .anyMatch(each -> each.statistics().rewritingCount() == 0))
+        .filter(WideSearchTest::isProjected)
         .count();
   }
 
