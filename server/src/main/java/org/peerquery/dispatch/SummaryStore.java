@@ -61,7 +61,7 @@ final class SummaryStore {
   /** A filter of joins or dates is requested after one avoidable request for so many bytes. */
   private static final int SNAPSHOT_BYTES_PER_REQUEST = 1 << 20;
 
-  /** The interval between two fetches for requested filters grows while they follow each other. */
+  /** The interval between two polls for a first summary or for requested filters grows. */
   private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -487,7 +487,10 @@ final class SummaryStore {
     }
     activeFetchCount--;
     startFetches();
-    if (!isLive && summary != null && (summary.isBuilding() || entry.demand.hasDueFilters())) {
+    // A live member that starts after its coordinator would otherwise get every first query.
+    if (isLive
+        ? prefetches && entry.stored == null
+        : summary != null && (summary.isBuilding() || entry.demand.hasDueFilters())) {
       schedulePoll(entry);
     }
   }

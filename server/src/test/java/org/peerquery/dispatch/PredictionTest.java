@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +24,8 @@ import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.transport.NettyTransport;
 
 /**
@@ -179,6 +184,33 @@ class PredictionTest {
     }
     budget.releaseBytes(capacityBytes);
     waitForPrediction();
+  }
+
+  @Test
+  void coordinatorRepeatsAFailedPrefetchWithoutAQuery() throws Exception {
+    startNetwork(TABLES_ONLY);
+    AtomicInteger requestCount = new AtomicInteger();
+    network.replaceEvaluator(
+        PEER_INDEX,
+        new SubqueryEvaluator() {
+          @Override
+          public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+            throw new AssertionError("the test sends no subquery");
+          }
+
+          @Override
+          public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+            if (requestCount.incrementAndGet() <= 2) {
+              listener.accept(null);
+            } else {
+              database.getEvaluator().findCurrentSummary(listener);
+            }
+          }
+        });
+    SummaryStore summaries =
+        ((ScreeningDispatcher) network.promoteCoordinator(PEER_INDEX + 1)).summaries();
+    waitUntil(
+        "the coordinator has the summary", () -> summaries.findSummary("p" + PEER_INDEX) != null);
   }
 
   @Test
