@@ -60,6 +60,24 @@ final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns for how many members {@code peer} has yet to prepare plans, or 0 if it does not say.
+   */
+  long fetchUnpreparedCount(ClusterFile.Peer peer) {
+    String prefix = "peerquery_unprepared_askers ";
+    try {
+      return getPeerClient(peer)
+          .withTimeout(STATUS_TIMEOUT)
+          .requestText("GET", "/metrics", "")
+          .lines()
+          .filter(line -> line.startsWith(prefix))
+          .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
+          .sum();
+    } catch (IOException | PeerQueryException exception) {
+      return 0;
+    }
+  }
+
   /** Throws if {@code peer} listens with a certificate of its own that this client refuses. */
   void checkOwnCertificate(ClusterFile.Peer peer) {
     Path chainFile = findChainFile(peer);

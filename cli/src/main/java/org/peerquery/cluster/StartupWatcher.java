@@ -29,6 +29,10 @@ final class StartupWatcher {
   /** How long the number of snapshots that lack copies may stay the same. */
   private static final long MIRROR_TIMEOUT_MILLIS = 20_000;
 
+  /** After this the coordinators prepare their remaining plans beside the queries. */
+  private static final long PLAN_TIMEOUT_MILLIS = 90_000;
+
+  private static final long PLAN_POLL_MILLIS = 1_000;
   private static final long MAX_POLL_MILLIS = 250;
 
   private final ClusterDirectory directory;
@@ -91,6 +95,22 @@ final class StartupWatcher {
     }
     if (running.size() == cluster.peers().size()) {
       awaitMirrors(running);
+      awaitPlans(running);
+    }
+  }
+
+  /** The starting members have left the coordinators of a large network little CPU time. */
+  private void awaitPlans(List<Peer> running) throws InterruptedException {
+    Deadline deadline = Deadline.afterMillis(PLAN_TIMEOUT_MILLIS);
+    for (Peer peer : running.stream().filter(Peer::coordinator).toList()) {
+      long count = client.fetchUnpreparedCount(peer);
+      if (count > 0) {
+        log.accept("coordinator '" + peer.name() + "' is planning for " + count + " more members");
+      }
+      while (count > 0 && !deadline.isExpired()) {
+        Thread.sleep(PLAN_POLL_MILLIS);
+        count = client.fetchUnpreparedCount(peer);
+      }
     }
   }
 

@@ -36,7 +36,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  */
 record AskerOutlines(int mainTable, Map<GoalOutline.Core, GoalOutline> outlines) {
   private static final int MAX_INDEXED_COLUMN_COUNT = 6;
-  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long TIMEOUT_MILLIS = 15_000;
 
   static AskerOutlines guessOutlines(CompiledGraph graph, CompiledPeer peer) {
     Query query = LayoutQuery.guessQuery(graph.getGraph(), peer);

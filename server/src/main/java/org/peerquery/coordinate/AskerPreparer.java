@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.MappingGraph;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a coordinator {@link Planner#prepareAsker plan for each member} before that member asks, on
- * a quarter of its cores. See journal/prepared-plans.md. Thread-safe.
+ * half of its cores, or a quarter while queries arrive. See journal/prepared-plans.md. Thread-safe.
  *
  * <p>The members whose first choice it is come first, those with the most mappings before the
  * others. Those of other coordinators, and the repairs after an edit, wait for a pause between
@@ -47,7 +48,7 @@ public final class AskerPreparer implements AutoCloseable {
   private final String name;
   private final AddressBook addressBook;
   private final GraphSource graphs;
-  private final int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+  private final int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           DaemonThreads.createReplaceableBuilder()
@@ -59,6 +60,9 @@ public final class AskerPreparer implements AutoCloseable {
   private int threadCount;
   private boolean followsGraph;
   private boolean isOutdated;
+
+  /** The urgent tasks that wait or run. */
+  private final AtomicInteger urgentCount = new AtomicInteger();
 
   private final Schedule schedule = new Schedule();
 
@@ -81,6 +85,11 @@ public final class AskerPreparer implements AutoCloseable {
     return preparer;
   }
 
+  /** Returns how many of the members whose first choice this coordinator is have no plan yet. */
+  public int getUnpreparedCount() {
+    return urgentCount.get();
+  }
+
   private void startThreads() {
     Member local = addressBook.findMember(name);
     if (local == null || !local.hasRole(Role.COORDINATOR)) {
@@ -98,13 +107,24 @@ public final class AskerPreparer implements AutoCloseable {
     synchronized (this) {
       isOutdated = true;
       if (graph != null && Planner.preparesAskers(graph) && threadCount == 0) {
-        addThread();
+        addThread(/* isIdle= */ false);
       }
     }
   }
 
-  private synchronized void addThread() {
-    if (threadCount < maxThreadCount && !threads.isShutdown()) {
+  private int getThreadLimit(boolean isIdle) {
+    return isIdle ? maxThreadCount : Math.max(1, maxThreadCount / 2);
+  }
+
+  /** Returns whether the calling thread must end. */
+  private synchronized boolean removeSurplusThread(boolean isIdle) {
+    boolean isSurplus = threadCount > getThreadLimit(isIdle);
+    threadCount -= isSurplus ? 1 : 0;
+    return isSurplus;
+  }
+
+  private synchronized void addThread(boolean isIdle) {
+    if (threadCount < getThreadLimit(isIdle) && !threads.isShutdown()) {
       try {
         threads.execute(this::runTasks);
         threadCount++;
@@ -131,9 +151,12 @@ public final class AskerPreparer implements AutoCloseable {
     try {
       while (!Thread.interrupted()) {
         boolean isIdle = pipeline.measureIdleMillis() >= IDLE_MILLIS;
+        if (removeSurplusThread(isIdle)) {
+          return;
+        }
         Task task = schedule.pollTask(isIdle);
         if (task != null) {
-          addThread();
+          addThread(isIdle);
           runTask(task, pipeline);
         } else if (!schedule.isEmpty()) {
           Thread.sleep(IDLE_MILLIS);
@@ -146,7 +169,7 @@ public final class AskerPreparer implements AutoCloseable {
     }
   }
 
-  private static void runTask(Task task, QueryPipeline pipeline) throws InterruptedException {
+  private void runTask(Task task, QueryPipeline pipeline) throws InterruptedException {
     CpuShare cpu = new CpuShare();
     try {
       pipeline.prepareAsker(task.graph(), task.asker());
@@ -155,6 +178,7 @@ public final class AskerPreparer implements AutoCloseable {
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.warn("Preparing the plans of '{}' failed", task.asker(), e);
     }
+    urgentCount.addAndGet(task.isUrgent() ? -1 : 0);
     if (cpu.measureShare() < CpuShare.UNCONTENDED
         && (!task.isUrgent() || pipeline.measureIdleMillis() < IDLE_MILLIS)) {
       TimeUnit.NANOSECONDS.sleep(BACKOFF_FACTOR * cpu.getElapsedNanos());
@@ -206,6 +230,7 @@ public final class AskerPreparer implements AutoCloseable {
       Map<String, Integer> ranks = new HashMap<>();
       mappingCounts.keySet().forEach(asker -> ranks.put(asker, listChoices(asker).indexOf(name)));
       ranks.values().removeIf(rank -> rank < 0 || rank >= MAX_CHOICE_COUNT);
+      long droppedCount = countUrgentTasks();
       tasks.clear();
       ranks.keySet().stream()
           .map(
@@ -219,6 +244,11 @@ public final class AskerPreparer implements AutoCloseable {
                   .thenComparingInt(task -> ranks.getOrDefault(task.asker(), 0))
                   .thenComparingInt(task -> -mappingCounts.getOrDefault(task.asker(), 0)))
           .forEach(tasks::add);
+      urgentCount.addAndGet((int) (countUrgentTasks() - droppedCount));
+    }
+
+    private long countUrgentTasks() {
+      return tasks.stream().filter(Task::isUrgent).count();
     }
 
     private List<String> listChoices(String asker) {
