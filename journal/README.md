@@ -115,6 +115,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Loading a snapshot without SQL](snapshot-bulk-load.md)
 - [Indexes of converted values](value-indexes.md)
 - [Pages and counts at a member of 2 GB](large-pages.md)
+- [Copies, background work and counts at a member of 2 GB](large-members.md)
 
 ## Registry and transport
 
