@@ -81,9 +81,9 @@ A `RowArray` has 4 bytes for each row: the code of a cell, or the id of the row 
 | The same | 124,000 | 158 to 173 | 112 to 123 |
 | First page of the given name | 198,000 | 258 to 502 | 197 to 292 |
 
-The old ranges omit the first runs, which shared the core with the builds of filters and took up to twice as long. All 96 answers were equal.
+The old ranges omit the first runs, which shared the core with the builds of filters and took up to 2.7 times as long. All 90 answers were equal.
 
-Ten members of 250 MB with ten different layouts, and C1, shared eight cores. Their 56 answers equalled those of the same members when live.
+Ten members of 250 MB with ten different layouts, and C1, shared eight cores. Their 56 answers, 13 of them without hits, equalled those of the same members when live.
 
 | Ten members | Hits | ms |
 | --- | --- | --- |
