@@ -118,3 +118,37 @@ Idle time costs little; an hour was not measured.
 The 155 ms did not recur at 200 peers on 6 cores (b63d435). Once the coordinators were warm and idle, a lookup by shelfmark
 took a median of 16 ms as the first query at each of 30 peers (slowest 33), 12 ms when repeated, and 18 ms with another
 new shape. A first query thus costs what a new shape does, and we infer that the 155 ms were mostly planning at 800 peers.
+
+## Threads
+
+A host with `pid_max` 32,768 has 40 threads for each of 800 peers. One `cluster up` failed at that limit.
+
+100 `regional` peers (seed 7) with snapshots and two mirrors started on four contended cores, with `ActiveProcessorCount=32`.
+`/proc/PID/task` was sampled every 100 ms, in one run for each column. The 30 s of load overloaded those cores in both runs.
+
+| Threads of an ordinary member | Before | After (625b41f1) |
+| --- | --- | --- |
+| Peak during the start: median, 90th percentile, highest | 40, 47, 51 | 29, 32, 38 |
+| Highest mean over the members at one time | 32.3 | 25.1 |
+| Median after the start | 32 | 24 |
+| Peak under load: median, highest | 35 and 41, at 30 queries/s | 28 and 31, at 10 queries/s |
+
+The changes ran together. Each one's share comes from the threads' names at each member's peak:
+
+- Requests and changes wait for the registry on virtual threads: 6.7 threads fewer. Work on SQLite or files stays on platform threads.
+- An idle pool thread ends after 50 ms instead of 10 s, and `snapshot-deletion` has such a pool: about 4 fewer. A pool starts a new thread for each task until it is full, even while others are idle.
+- An ordinary member has two carriers instead of four: 2 fewer.
+
+14 of the remaining threads are the JVM's. `-XX:-UseNotificationThread` does not exist in JDK 25. `--finalization=disabled` was not tried, since Netty and the
+PostgreSQL driver have finalizers. `cluster up` itself peaked at 136 threads: the JDK keeps one `process reaper` for each peer that it has started. That stays.
+
+## Registry retries during a start
+
+At 800 peers, hundreds of members logged that they could not save their address. In the runs above (19 and 33 such lines), these were timeouts, with two causes:
+
+- **The CPU is saturated.** An ordinary member used 5 to 7 CPU seconds by the end of the start, half of them in the compiler, so the voters wait for a core. That compilation
+  is [deliberate](member-fetch.md).
+- **Each member with a hierarchy saved a new layout,** 28 of 100. Its first start has no record of the view's generated SQL, took that for an edit, and raised the view's revision.
+  The leader validated each such layout on its one thread, and each made a version of the graph. The revision now stays: a start of 20 peers, 5 of them with a hierarchy, made no version.
+
+Wrong guess: that repeated changes fill the log. Only 5 and 2 entries recorded a repeated request.

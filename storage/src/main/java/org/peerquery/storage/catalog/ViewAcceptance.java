@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.peerquery.model.Hierarchies;
 import org.peerquery.model.ViewRevision;
 import org.peerquery.storage.catalog.AcceptedLayout.Entry;
 import org.peerquery.storage.connector.Jdbc;
@@ -79,11 +80,23 @@ record ViewAcceptance(
         last.number() > 0
             && last.equals(previous.revision())
             && nextDigest == last.sourceDigest()
-            && nextSql.equals(previous.viewSql())
+            && (nextSql.equals(previous.viewSql()) || isUnrecordedHierarchy())
             && (previous.sourceColumns().isEmpty()
                 || sourceColumns.equals(previous.sourceColumns()));
     ViewRevision revision = keepsRevision ? last : new ViewRevision(last.number() + 1, nextDigest);
     return new Decision(isWithheld, new Entry(acceptedNames, nextSql, sourceColumns, revision));
+  }
+
+  /**
+   * An entry from {@link AcceptedLayout#addLayout} lacks the generated SQL of a hierarchy, which
+   * counts as unedited like that of any view in {@code peer.yaml}.
+   */
+  private boolean isUnrecordedHierarchy() {
+    return previous.viewSql().isEmpty()
+        && previous.sourceColumns().isEmpty()
+        && storedTables.getNames().stream()
+            .map(Hierarchies::formatTableName)
+            .anyMatch(view.name()::equals);
   }
 
   /** An edit is bound to the current columns, unless the accepted text was rebound too. */
