@@ -319,3 +319,33 @@ The latencies beyond the timeout of 2 s are from the schedule of a client that s
 Commit `02401382` replaced `manyConcurrentMissesOfTheDeadlineAreAnOverload`, when such misses stopped turning into 429. A check by someone else found the replacement **less strict**: it asserted no status,
 so most of the queries could have ended with any error. It also polled for a throttle that lasted 250 ms, which a busy machine could miss. It now requires `deadline_exceeded` for every query,
 and reads the throttle as each one ends.
+
+## Work that an overload wastes
+
+Commit `520b8552` is the last without these changes. At 800 cold peers it completed 29% of 400 queries a second on `irregular`, and 50% on `hard`, where 5% more ended with `rewriting_limit`.
+Searches were 73% of a coordinator's samples there. The reproductions had 100 peers of `irregular` with snapshots, on five cores that other work shared. The cluster got 2.2 to 5 of them, so **only counts and large differences mean anything.**
+
+| Waste | Evidence | Change | Gain by itself |
+| --- | --- | --- | --- |
+| A throttled client passed on queries until their refusals returned, 200 ms later. | At 4,000/s the coordinators refused 965 to 1,051 a second, nine or more for each answer. | Queries in progress hold the client's tokens, from an empty bucket until a full one. | 535 to 570 a second, about two for each answer |
+| An asker took a slow coordinator for flapping, which halved its silence limit. Each suspicion cancelled the queries in progress, and a second later closed the connection. | In a cold start, 2,800 suspicions in 30 s, and no answer | A coordinator never counts as flapping. Outages of two raise the limit by 3 s. A connection whose pings the other kernel acknowledges is kept for 10 s. | At most 500 suspicions in 10 s instead of 1,480, and 419 handshakes at the coordinators instead of 692, on fewer cores |
+| One refusal moved an asker to the other coordinator, which searched its plans again. | Reading | [Askers stay](coordinator-choice.md#staying-under-overload). | Not measured |
+| 48 direct and 16 background searches shared 32 cores. The direct ones missed their deadlines, and the wide plans that end the overload got a quarter of the time. | The profile at 800 peers | A quarter of the cores instead of three quarters, while they are contended | Not measured: it does not apply at five cores. |
+| Each confirmation was hedged and had marks checked. Refused queries were confirmed too. | Thread times | [An adaptive delay](voter-loss.md#mark-checks-on-a-busy-machine); confirmation after admission | See there. |
+
+| Offered | `520b8552`: complete a second, in each 10 s | `21a44dec` |
+| --- | --- | --- |
+| 400/s, after three minutes | 287, 201, 243 | 324, 335, 300 |
+| 600/s | 174, 241 | 361, 224 |
+| 1,500/s | 204, 110 | 123, 332, and later 336 |
+| 4,000/s | 83, 109 | 237, 256 |
+
+Those are single runs, and the second build has one change to the planner too. No response of the first, and one of the second, came after the timeout.
+
+### Wrong guesses, and what was not built
+
+- **Hedges were no cause.** They were 0.5 to 0.7% of the requests at 800 peers.
+- **The JIT is no cause at 800 peers.** Its queue was empty after 65 s. On five cores it is the main one: a cold cluster completes almost nothing for 30 s or more, before and after these changes, so small reproductions of a cold start mislead.
+- **Letting a search outlive its query** would cache a plan that few queries use again, and its memos are kept anyway.
+- **Fairness lowers the goodput.** It sheds the busy askers, whose plans are cached, and keeps the quiet ones. Shedding in proportion would keep the mix, and would let a few crawlers harm everyone.
+- **A slower refill of the throttle** would help where a coordinator's event loop gets 4% of a core, and would prolong the refusals after every overload.

@@ -105,3 +105,35 @@ Those now come first. The stress scenario `lose_coordinators`, with 70 snapshot 
 The last failure after the loss of both coordinators came after 6.7 and 5.4 s. A rolling restart of the voters, relays, coordinators and six other members failed none of 1,444 queries.
 
 `bench --role-fault kill` on 80 snapshot members of `irregular` at 60 queries a second failed none of the 3,667 queries in that minute. Their p99 was 337 ms, against 70 to 153 ms in each 10 s of the next minute, on a cluster that was still warming up.
+
+## Staying under overload
+
+Wide plans belong to one asker, so an asker that uses two coordinators has them searched twice. Four rules spread askers in an overload, when that costs most. They were found by reading, and the change has unit tests only.
+
+| Before | After |
+| --- | --- |
+| A refusal counted as a delay of 300 ms, and one sufficed to move the asker. | It changes no rank. The query still tries a second coordinator, unless both have refused in the last 5 s. |
+| The mean of the reported waits started at 0, so the less used coordinator always looked faster. | The latest report counts, beyond 150 ms. |
+| One pause of 200 ms moved an asker. | It takes three late replies or missed deadlines. |
+| With two coordinators, an asker was split from 2 queries a second, or 8 in progress. | From 64 a second, or 32 in progress |
+
+The cost is that a coordinator that is only somewhat slow keeps its askers.
+
+## A coordinator that returns cold
+
+In `bench --role-fault kill` at 100 peers, the return of the coordinator was worse than its loss. A minute after its restart the p50 was 160 to 525 ms at 120 queries a second, and killing it again lowered that to 36 to 85 ms.
+Its warm-up ends after 20 s, long before the JIT has compiled the query path.
+
+A coordinator whose declined queries have not come back now stays on standby for 60 s more (`RampUp`). An asker that has seen it down or starting goes straight to another one, and sends it a copy, because even a decline is slow in a
+new process. It runs the copies on an eighth of its cores. It takes all queries as soon as no other coordinator has room. Askers also connect to their second choice in advance.
+
+One run of `b06e4a07`, before a rebase, with 100 snapshot members at 60 queries a second on five shared cores. No query failed for the coordinator's absence. The old build was not run at this rate.
+
+| Phase | p50, ms | p99 in each 5 or 10 s, ms |
+| --- | --- | --- |
+| Before the kill | 9 to 10 | 38 to 61 |
+| The 15 s after it | 8 to 10 | 35 to 67 |
+| The 90 s from the restart | 8 to 16 | 38 to 180 |
+| The next 40 s, in which it takes its askers back | 16 to 40 | 118 to 416 |
+
+So the hand-over still shows. The cost is that a network runs for a minute longer without that coordinator, unless the others refuse queries.
