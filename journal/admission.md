@@ -342,6 +342,17 @@ Searches were 73% of a coordinator's samples there. The reproductions had 100 pe
 
 Those are single runs, and the second build has one change to the planner too. No response of the first, and one of the second, came after the timeout.
 
+Then two clusters of 40 live members of `hard` alternated three times, for 15 s at each rate. Other work left them 2.2 to 4.8 cores, so the cells are complete answers for each second of CPU time.
+300/s already exceeded the capacity of both, which was therefore not measured. The second build also has the other work of that day on planning and fetching, so only the shares compare.
+
+| Build | 300/s | 900/s; share of the first | 3,000/s; share of the first |
+| --- | --- | --- | --- |
+| `520b8552` | 24, 38, 46 | 13, 28, 20; 54%, 74%, 43% | 9, 15, 19; 37%, 38%, 40% |
+| `19f74cda` | 48, 70, 81 | 41, 55, 65; 86%, 79%, 81% | 22, 33, 81; 46%, 47%, 100% |
+
+**That misses 90% at three times the capacity and 70% at ten times,** although on 2.2 cores 3,000/s was 19 to 29 times what the second build completed at 300/s. The run with 100% had nearly twice the cores of its reference.
+At 3,000/s, up to 12% of the responses came later than 2 s after their scheduled start, against up to 4% before. The client was starved too, and the two causes were not separated.
+
 ### Wrong guesses, and what was not built
 
 - **Hedges were no cause.** They were 0.5 to 0.7% of the requests at 800 peers.

@@ -82,3 +82,21 @@ Two versions took ordinary clients for costly ones:
 
 - The usual cost followed more slowly than each client's, so an overload made all clients costly, and a sixth of the queries were refused for their share.
 - A client's cost followed its last few queries. Cached and fetching queries differ a hundredfold, and near capacity about 1% of the queries were refused for their share. It is now a mean over 2 s.
+
+## Exports that looked like stragglers
+
+An export's later rounds send one request to each member. Each counted as a straggler after 100 ms, so the export gave up its permit and its share while it kept all members busy, and its cost was not counted.
+A query now keeps both while more than four such members, and more than a tenth, are slow.
+
+40 live members of `hard` at 50 queries a second, beside one token with 16 connections, for 15 s each. The builds differ in other work too, and the cores that the cluster got varied.
+
+| Build, in the order of the runs | Cores under the load | The others' p99 alone, ms | Beside exports; failed | Beside deep pages; failed |
+| --- | --- | --- | --- | --- |
+| `19f74cda` | 4.9 | 193 | 463; none | 288; 3% |
+| `520b8552` | 3.4 | 127 | 1,486; 17% | 1,408; 1% |
+| `19f74cda` | 2.4 | 222 | 990; 17% | 1,011; 9% |
+
+**The target of twice the p99 is missed, and the results follow the cores, so no gain is shown.** The failures of the last run were members that were silent for over 450 ms, or refused. Why the old build had fewer of those was not found.
+
+What remains is that one export wakes all members of a shared host at once. Pacing its requests to the members on the coordinator's host should fix that. It was not built, since the wait would count against the export's timeout,
+and admission would have to know the pacer's backlog. Splitting the dispatch instead would defeat its bound on memory.
