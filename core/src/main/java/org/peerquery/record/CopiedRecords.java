@@ -11,7 +11,7 @@ import org.peerquery.model.Row;
  * Some anchor rows of a {@link TableCopy}, and all rows of the other tables. It decodes only the
  * rows that a join reaches. Used by one thread at a time.
  */
-final class CopiedRecords extends RecordSource {
+public final class CopiedRecords extends RecordSource {
   /** The factors of one record repeat their joins. */
   private static final int CACHED_JOIN_COUNT = 32;
 
@@ -29,6 +29,10 @@ final class CopiedRecords extends RecordSource {
   @Override
   public boolean isEmpty() {
     return anchorIndexes.isEmpty();
+  }
+
+  public int getRecordCount() {
+    return anchorIndexes.cardinality();
   }
 
   @Override

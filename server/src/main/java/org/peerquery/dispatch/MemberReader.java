@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.model.MemoryBudget;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,11 @@ import org.peerquery.transport.NettyTransport;
 
 /** Reads a member's rows for the coordinator's cache, outside any query. Thread-safe. */
 record MemberReader(NettyTransport transport, TargetRouter router) {
-  /** Blocks. A result with more than {@code rowLimit} rows fails, and has none. */
+  /** A decoded reply takes several times its size, which no query's memory counts. */
+  private static final long MAX_REPLY_BYTES =
+      Math.clamp(MemoryBudget.RECORDS.getBytes() / 64, 1 << 20, 16 << 20);
+
+  /** Blocks. More than {@code rowLimit} rows, or too many bytes, fail with {@code ROW_LIMIT}. */
   SubqueryResult readRows(Target target, int rowLimit, long timeoutMillis) {
     RequestHeader header =
         RequestHeader.encodeHeader(
@@ -30,15 +35,18 @@ record MemberReader(NettyTransport transport, TargetRouter router) {
         () -> {
           Runnable cancellation =
               router.sendTargets(
-                  header, List.of(target), 0, (_, encodedResult) -> reply.complete(encodedResult));
+                  header, List.of(target), 0, (_, result) -> reply.complete(result));
           var _ = reply.thenRunAsync(cancellation, eventLoop);
         });
-    return Results.decodeOrFail(
+    byte[] encodedResult =
         reply
             .completeOnTimeout(
                 Results.encodeFailure(UnreachedReason.TIMEOUT),
                 timeoutMillis,
                 TimeUnit.MILLISECONDS)
-            .join());
+            .join();
+    return encodedResult.length > MAX_REPLY_BYTES
+        ? SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT)
+        : Results.decodeOrFail(encodedResult);
   }
 }

@@ -1,5 +1,7 @@
 package org.peerquery.dispatch;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.peerquery.record.CopiedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -167,6 +169,7 @@ final class RecordReads {
   private final List<Fetch> fetchesToSend = new ArrayList<>();
   private final @Nullable PageBound pageBound;
   private final int maxRowLimit;
+  private final AtomicInteger copiedRecordCount = new AtomicInteger();
   private int rowLimit;
   private long replyBytes;
 
@@ -399,15 +402,20 @@ final class RecordReads {
         : null;
   }
 
+  /** Once a query has read many records, the members with many share the work. */
   private void findCopiedRecords(Read read) {
+    int maxRecordCount =
+        (copiedRecordCount.get() < TOTAL_ROW_LIMIT ? maxRowLimit : MIN_ROW_LIMIT) / ROWS_PER_RECORD;
     for (int index = 0; index < read.fetches.size(); index++) {
       RecordSource records =
           cache.findCopiedRecords(
-              read.state, read.fetches.get(index), maxRowLimit / ROWS_PER_RECORD);
+              read.state, read.fetches.get(index), maxRecordCount);
       if (records != null) {
         copier.recordLookup(read.member.getPeer());
         read.setRecords(index, records);
-        if (records.isEmpty()) {
+        if (records instanceof CopiedRecords copied) {
+          copiedRecordCount.addAndGet(copied.getRecordCount());
+        } else {
           // A newer summary may have a filter that saves planning this member.
           dispatch.summaries().recordSubquery(read.member.getPeer());
         }
