@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Fetching a value once for two coordinators](record-sharing.md)
 - [Records and filters that outlast a commit](live-commits.md)
 - [The last step without a subquery](last-step.md)
+- [Copies of small tables at the coordinator](table-copies.md)
 - [Which members a query asks](routing-index.md)
 - [The tail and the cost of live members](live-tail.md)
 
