@@ -97,8 +97,8 @@ public final class MemberCopy {
   }
 
   /**
-   * Returns at least the records of {@code fetch}: {@link CopiedRecords}, or the empty set. Returns null if a table or an index is missing,
-   * or if they may be more than {@code maxRecordCount}.
+   * Returns at least the records of {@code fetch}: {@link CopiedRecords}, or the empty set. Returns
+   * null if a table or an index is missing, or if they may be more than {@code maxRecordCount}.
    */
   public @Nullable RecordSource findRecords(RecordFetch fetch, int maxRecordCount) {
     if (!hasColumns(fetch)) {

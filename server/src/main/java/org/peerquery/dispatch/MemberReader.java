@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.model.MemoryBudget;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
@@ -34,8 +34,7 @@ record MemberReader(NettyTransport transport, TargetRouter router) {
     eventLoop.execute(
         () -> {
           Runnable cancellation =
-              router.sendTargets(
-                  header, List.of(target), 0, (_, result) -> reply.complete(result));
+              router.sendTargets(header, List.of(target), 0, (_, result) -> reply.complete(result));
           var _ = reply.thenRunAsync(cancellation, eventLoop);
         });
     byte[] encodedResult =

@@ -1,7 +1,5 @@
 package org.peerquery.dispatch;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.peerquery.record.CopiedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +23,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.record.CopiedRecords;
 import org.peerquery.record.FetchOutcome;
 import org.peerquery.record.FilterDefinition;
 import org.peerquery.record.KeyEncoder;
@@ -408,8 +408,7 @@ final class RecordReads {
         (copiedRecordCount.get() < TOTAL_ROW_LIMIT ? maxRowLimit : MIN_ROW_LIMIT) / ROWS_PER_RECORD;
     for (int index = 0; index < read.fetches.size(); index++) {
       RecordSource records =
-          cache.findCopiedRecords(
-              read.state, read.fetches.get(index), maxRecordCount);
+          cache.findCopiedRecords(read.state, read.fetches.get(index), maxRecordCount);
       if (records != null) {
         copier.recordLookup(read.member.getPeer());
         read.setRecords(index, records);
