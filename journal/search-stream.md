@@ -93,6 +93,6 @@ The price is that a start with empty memos is no longer prepared in the backgrou
 
 ## Not built
 
-- **Wide goals from the layouts, before any query.** That alone would move the start out of the load. It needs a projection that composes conversions, since many askers select a code's label or a name made of two columns.
+- **Wide goals from the layouts, before any query**, [since built](prepared-plans.md). That alone would move the start out of the load. It needs a projection that composes conversions, since many askers select a code's label or a name made of two columns.
 - **Wide goals kept across a restart.**
 - **Plans composed from those of the neighbours.** They would spare about half of the wide searches, and multiply the goals at each member.

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
@@ -20,6 +20,7 @@ import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
+import org.peerquery.model.ValueType;
 import org.peerquery.rewrite.factor.Anchors;
 import org.peerquery.rewrite.feature.ColumnSelection;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -97,20 +98,32 @@ record AskerOutlines(int mainTable, Map<GoalOutline.Core, GoalOutline> outlines)
     return roots;
   }
 
+  /**
+   * A snapshot has an index on each column. So dates come first, and then the columns of joined
+   * rows with several, such as a person's name and identifier.
+   */
   private static List<Integer> listIndexedColumns(Goal goal, Layout layout) {
-    Set<Integer> columns = new TreeSet<>();
-    for (Conjunction part : Goals.listParts(goal)) {
+    Map<Integer, Integer> ranks = new TreeMap<>();
+    List<Conjunction> parts = Goals.listParts(goal);
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      Conjunction part = parts.get(partIndex);
+      int partRank = partIndex > 0 && part.getOutputArray().length > 1 ? 1 : 2;
       for (Output output : part.getOutputArray()) {
         for (Atom atom : part.getAtomArray()) {
           int index = atom.findColumn(output.getCopiedVariable());
           Column column =
               index < 0 ? null : layout.getColumn(new ColumnId(atom.getTableIndex(), index));
           if (column != null && column.indexed() && !column.local()) {
-            columns.add(output.column());
+            boolean isDate = column.type() == ValueType.DATE || column.type() == ValueType.PERIOD;
+            ranks.merge(output.column(), isDate ? 0 : partRank, Math::min);
           }
         }
       }
     }
-    return columns.stream().limit(MAX_INDEXED_COLUMN_COUNT).toList();
+    return ranks.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(MAX_INDEXED_COLUMN_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }
