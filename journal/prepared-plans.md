@@ -69,8 +69,8 @@ The preparation also plans a filter on up to six indexed columns. A snapshot has
 
 ## Checks
 
-`bench-engine --prepare --compare` found no difference from `520b8552` in 1,200 answers each of `hard`, `irregular` and `varied`, at 90 to 100 peers with edits. On records, projected and direct plans gave equal rows for
-600 queries of `hard` and 500 of `irregular` at 800 peers. 1,600 random networks agreed with the reference under `-DsharesPlans`.
+`bench-engine --prepare --compare` found no difference from `520b8552` in 1,200 answers each of `hard`, `irregular`, `varied` and `regional`, at 90 to 150 peers with edits. On records, projected and direct plans gave equal rows for
+600 queries of `hard` and 500 of `irregular` at 800 peers. 6,000 random networks agreed with the reference under `-DsharesPlans`.
 
 ## Not built
 
