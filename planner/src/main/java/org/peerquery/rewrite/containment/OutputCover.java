@@ -15,6 +15,7 @@ import org.peerquery.model.ValueFunction.Code;
 import org.peerquery.model.ValueFunction.CodeList;
 import org.peerquery.rewrite.term.Lists;
 import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.PeriodFacts;
 import org.peerquery.rewrite.term.TermSimplifier;
 import org.peerquery.rewrite.term.Variables;
 
@@ -86,12 +87,27 @@ final class OutputCover {
     }
     Conjunction whenShown = new Conjunction(List.of(), members, List.of());
     premises.pushConjunction(whenShown);
-    boolean covers = sameTerm || agreesOnEachValue(output.term(), covered.term());
+    boolean covers =
+        sameTerm
+            || agreesOnEachValue(output.term(), covered.term())
+            || agreesOnDays(output.term(), covered);
     for (int index = 0; covers && index < output.guards().size(); index++) {
       covers = premises.impliesConstraint(output.guards().get(index));
     }
     premises.popConjunction(whenShown);
     return covers;
+  }
+
+  /** Compares the terms where the periods that {@code covered} casts to dates are single days. */
+  private boolean agreesOnDays(Term term, Output covered) {
+    PeriodFacts periods = new PeriodFacts();
+    periods.addDefinedTerm(covered.term());
+    covered.guards().forEach(guard -> periods.addDefinedTerm(guard.term()));
+    List<Constraint.Member> guards = new ArrayList<>();
+    Term normalized = periods.normalizeDays(term, guards);
+    return normalized != null
+        && normalized.equals(periods.normalizeDays(covered.term(), new ArrayList<>()))
+        && guards.stream().allMatch(premises::impliesConstraint);
   }
 
   /** Compares two terms of one variable on each value that can tell them apart. */
