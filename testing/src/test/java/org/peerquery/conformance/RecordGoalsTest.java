@@ -44,6 +44,27 @@ final class RecordGoalsTest {
   }
 
   @Test
+  void goalIsPrunedIfOthersHaveEachOfItsCodes() {
+    String codeList = "CASE c1 WHEN '%1$s' THEN '%1$s!' WHEN '%2$s' THEN '%2$s!' END";
+    try (LocalNetwork network =
+        createNetwork(
+            1,
+            "INSERT INTO letter VALUES ('coded', 'a'), ('coded', 'c'), ('coded', 'd')",
+            Map.of(
+                "m1", codeList.formatted("a", "b"),
+                "m2", codeList.formatted("b", "c"),
+                "m3", codeList.formatted("a", "c"),
+                "m4", codeList.formatted("a", "d")))) {
+      assertThat(runQuery(network, "coded").rows())
+          .extracting(row -> row.get(1))
+          .containsExactlyInAnyOrder("a!", "c!", "d!");
+      assertThat(archiveSubquery.paths())
+          .extracting(path -> ((MappingPath.Step) path).mapping())
+          .containsExactlyInAnyOrder("m1", "m2", "m4");
+    }
+  }
+
+  @Test
   void goalsThatDifferBeyondTheBitsOfASignatureKeepTheirRows() {
     int columnCount = 70;
     String shared = joinTexts(columnCount - 2, "c#");

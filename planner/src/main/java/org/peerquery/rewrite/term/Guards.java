@@ -25,14 +25,8 @@ public final class Guards {
       List<Constraint.Member> guards,
       IntFunction<@Nullable Domain> knownDomains) {
     Map<Term, Domain> domains = new LinkedHashMap<>();
-    PeriodFacts periods = new PeriodFacts();
-    periods.addDefinedTerm(term);
     for (Constraint.Member guard : guards) {
       domains.merge(guard.term(), guard.domain(), Domain::intersectDomain);
-      periods.addDefinedTerm(guard.term());
-    }
-    if (periods.isContradictory()) {
-      return null;
     }
     List<Constraint.Member> kept = new ArrayList<>();
     for (Map.Entry<Term, Domain> entry : domains.entrySet()) {

@@ -31,24 +31,15 @@ public final class PeriodFacts {
   }
 
   private final Set<Term.Call> dayPeriods = new HashSet<>(0);
-  private final Set<Bounds> years = new HashSet<>(0);
 
   /** Collects the facts of the rows in which {@code term} has a value. */
   public void addDefinedTerm(Term term) {
     if (term instanceof Term.Call call) {
-      if (call.function() == PeriodFunction.WHOLE_YEAR) {
-        years.add(Bounds.ofTerm(call.getArgument(0)));
-      } else if (isDayCast(call)) {
+      if (isDayCast(call)) {
         dayPeriods.add((Term.Call) call.getArgument(0));
       }
       call.arguments().forEach(this::addDefinedTerm);
     }
-  }
-
-  /** Returns whether one period would have to be both a day and a year. */
-  boolean isContradictory() {
-    return !years.isEmpty()
-        && dayPeriods.stream().anyMatch(period -> years.contains(Bounds.ofTerm(period)));
   }
 
   /**

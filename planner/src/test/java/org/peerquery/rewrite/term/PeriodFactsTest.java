@@ -61,14 +61,13 @@ final class PeriodFactsTest {
   }
 
   @Test
-  void wholeYearHasBothBoundsAndIsNoDay() {
+  void wholeYearHasBothBounds() {
     Term period = createCall(PERIOD, FIRST);
     Term year = createCall(WHOLE_YEAR, FIRST);
     Output closed =
         createOutput(period, createCall(PERIOD_START, FIRST), createCall(PERIOD_END, FIRST));
 
     assertThat(workspace.coversOutput(closed, createOutput(period, year))).isTrue();
-    assertThat(reduceGuards(createOutput(createCall(TO_DATE, period), year))).isNull();
   }
 
   @Test
