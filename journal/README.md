@@ -166,3 +166,4 @@ Each file records one design decision: the problem, the options that were tried 
 - [The time of the full check](ci-time.md)
 - [A shorter manual](manual.md)
 - [A fifth network, written without sight of the engine](fifth-network.md)
+- [Why some seeds needed subqueries, and why their searches are large](uneven-networks.md)

@@ -28,7 +28,7 @@ A round trip through a layout with child tables makes one, such as `letter a LEF
 
 | Change | Rewritings for a root goal, each change by itself |
 | --- | --- |
-| A period that was cast to a day equals its bounds, and a day or year has both (`PeriodFacts`) | `regional` 8: 6,456 to about 4,500; its largest search 101,248 to about 34,000 |
+| A period that was cast to a day equals its bounds, and a day or year has both (`PeriodFacts`) | `regional` 8: 6,456 to 4,430, and its largest search 101,248 to 34,053, with the removed rule below |
 | Several goals together contain one if each of its codes is in one of them (`UnionContainment`) | `regional` 8: 4,470 to 3,628. `irregular` 112: 7,629 to 7,196. `hard` 165: none, at a cost within the noise. |
 
 | Idea | Result |
@@ -47,4 +47,5 @@ A query now keeps those of nodes with six or more edges, and prefetches their tr
 
 ## Checks
 
-Rows, covered and excluded members had equal digests before and after: 1,200 queries of `irregular` 112 for the prefix, 800 of `varied` 3 for the views, and 1,200 of `regional` 5 for both changes of the search.
+Rows, covered and excluded members had equal digests before and after: 1,200 queries of `irregular` 112 for the prefix, and 800 of `varied` 3 for the views.
+For both changes of the search, so had 1,200 of `regional` 5 and 600 of `irregular` 112.
