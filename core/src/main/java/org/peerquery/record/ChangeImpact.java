@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Term;
@@ -192,9 +191,6 @@ public final class ChangeImpact {
     BitSet columns = new BitSet();
     columns.set(0, getRecordColumn(schema, lookup.tableIndex()));
     return new TableScan(schema, lookup.tableIndex(), columns)
-        .encodeSubquery(
-            List.of(
-                new Constraint.Member(
-                    new Term.Variable(lookup.column()), Domain.ofPoints(lookup.values()))));
+        .encodeLookup(lookup.column(), Domain.ofPoints(lookup.values()));
   }
 }

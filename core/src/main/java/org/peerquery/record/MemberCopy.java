@@ -5,10 +5,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Row;
 
@@ -56,6 +59,26 @@ public final class MemberCopy {
     @Nullable TableCopy[] kept = new TableCopy[tables.length];
     Arrays.setAll(kept, index -> tableIndexes.contains(index) ? null : tables[index]);
     return new MemberCopy(schema, kept);
+  }
+
+  /**
+   * Returns the copy of the state after {@code changesByTable}, without the tables that need a
+   * scan.
+   *
+   * @param reader returns all rows of a subquery in that state, or null if it cannot
+   */
+  public MemberCopy applyChanges(
+      Map<Integer, TableChanges> changesByTable,
+      Function<EncodedSubquery, @Nullable List<Row>> reader) {
+    @Nullable TableCopy[] updated = tables.clone();
+    for (int index = 0; index < tables.length; index++) {
+      TableCopy table = tables[index];
+      TableChanges changes = changesByTable.get(index);
+      if (schema != null && table != null && changes != null) {
+        updated[index] = CopyUpdate.updateTable(schema, table, changes, reader);
+      }
+    }
+    return new MemberCopy(schema, updated);
   }
 
   public long getByteCount() {

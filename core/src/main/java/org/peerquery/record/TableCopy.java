@@ -48,6 +48,20 @@ public final class TableCopy {
     keyIndexes = new AtomicReferenceArray<>(columns.length());
   }
 
+  /** Returns a copy of {@code rows} with the columns and the indexes of this one. */
+  TableCopy withRows(List<Row> rows) {
+    TableCopy copy = new TableCopy(tableIndex, columns, rows);
+    for (int column = 0; column < keyIndexes.length(); column++) {
+      if (keyIndexes.get(column) != null) {
+        var _ = copy.getKeyIndex(column);
+      }
+    }
+    for (IndexKey key : termIndexes.keySet()) {
+      copy.termIndexes.put(key, RowIndex.buildIndex(key.kind, copy, key.term));
+    }
+    return copy;
+  }
+
   public int getRowCount() {
     return offsets.length - 1;
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
@@ -40,8 +41,16 @@ public final class TableScan {
     return encodeSubquery(List.of());
   }
 
-  /** Variable i of {@code constraints} is the column at index i among those of this scan. */
-  EncodedSubquery encodeSubquery(List<Constraint> constraints) {
+  /**
+   * Returns the subquery for the rows whose {@code column}, one of this scan's, is in {@code
+   * domain}.
+   */
+  EncodedSubquery encodeLookup(int column, Domain domain) {
+    Term variable = new Term.Variable(columns.get(0, column).cardinality());
+    return encodeSubquery(List.of(new Constraint.Member(variable, domain)));
+  }
+
+  private EncodedSubquery encodeSubquery(List<Constraint> constraints) {
     int[] variables = new int[columns.length()];
     Arrays.fill(variables, Atom.UNUSED);
     int[] listed = BitSets.listIndexes(columns);
@@ -68,6 +77,11 @@ public final class TableScan {
       throw Messages.createError(
           "a scan has %d rows, above its limit".formatted(resultRows.size()));
     }
+    return new TableCopy(tableIndex, columns, readRows(resultRows));
+  }
+
+  /** Moves the cells of {@code resultRows} to the indexes of their columns. */
+  List<Row> readRows(List<Row> resultRows) {
     int[] listed = BitSets.listIndexes(columns);
     List<Row> rows = new ArrayList<>(resultRows.size());
     for (Row result : resultRows) {
@@ -81,6 +95,6 @@ public final class TableScan {
       }
       rows.add(new Row(cells));
     }
-    return new TableCopy(tableIndex, columns, rows);
+    return rows;
   }
 }

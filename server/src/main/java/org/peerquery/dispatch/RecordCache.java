@@ -65,6 +65,9 @@ final class RecordCache {
     private final RecordStore store;
     private volatile long lastUseNanos = System.nanoTime();
 
+    /** Whether the previous state's changed tables may still arrive, so that none is scanned. */
+    volatile boolean isUpdatingCopy;
+
     private State(
         String peer, long id, long manifestRevision, List<Member> replicas, RecordStore store) {
       this.peer = peer;

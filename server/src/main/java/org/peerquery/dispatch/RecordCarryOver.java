@@ -1,19 +1,24 @@
 package org.peerquery.dispatch;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.record.ChangeImpact;
+import org.peerquery.record.MemberCopy;
 import org.peerquery.record.RecordStore;
+import org.peerquery.record.TableChanges;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.StateChange;
 import org.peerquery.transport.NettyTransport;
 
 /**
  * Moves the cached records that a live member's commits have not affected to its new state, and
- * drops the others. See {@link ChangeImpact}.
+ * drops the others; see {@link ChangeImpact}. Updates its copied tables.
  */
 record RecordCarryOver(
     NettyTransport transport, TargetRouter router, RecordCache cache, DispatchCounters counters) {
@@ -35,10 +40,23 @@ record RecordCarryOver(
       store.close();
       return;
     }
-    store.passCopy(state.getStore(), change.changesByTable().keySet());
-    ChangeImpact impact =
-        new ChangeImpact(
-            change.changesByTable(), subquery -> readRows(peer, subquery, next.getStateId()));
+    Map<Integer, TableChanges> changes = change.changesByTable();
+    Function<EncodedSubquery, @Nullable List<Row>> reader =
+        subquery -> readRows(peer, subquery, next.getStateId());
+    MemberCopy copy = store.getCopy();
+    store.passCopy(state.getStore(), changes.keySet());
+    state.isUpdatingCopy = true;
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            var _ = cache.putCopy(state, copy.applyChanges(changes, reader));
+          } catch (PeerQueryException malformedOrTooLarge) {
+            // The changed tables are scanned again.
+          } finally {
+            state.isUpdatingCopy = false;
+          }
+        });
+    ChangeImpact impact = new ChangeImpact(changes, reader);
     Thread.startVirtualThread(
         () -> {
           RecordStore.MoveCounts counts = store.moveEntries(state.getStore(), impact);

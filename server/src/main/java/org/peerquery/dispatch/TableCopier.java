@@ -108,7 +108,7 @@ final class TableCopier {
       return;
     }
     long credit = demand.credit.addAndGet(FETCH_COST);
-    if (!isEnabled || demand.isCopying.get()) {
+    if (!isEnabled || demand.isCopying.get() || state.isUpdatingCopy) {
       return;
     }
     MemberCopy copy = state.getStore().getCopy();

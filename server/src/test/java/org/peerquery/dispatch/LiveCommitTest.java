@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,7 @@ import org.peerquery.record.RecordRequest;
 import org.peerquery.record.RecordSet;
 import org.peerquery.record.RecordSource;
 import org.peerquery.record.RecordStore;
+import org.peerquery.record.TableChanges;
 import org.peerquery.record.TableCopy;
 import org.peerquery.record.TableScan;
 import org.peerquery.storage.SqliteFixture;
@@ -49,7 +52,10 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.StateChange;
 
-/** After random commits, the records and filters that are kept give the member's own results. */
+/**
+ * After random commits, the records, copies and filters that are kept give the member's own
+ * results.
+ */
 @Timeout(120)
 @SuppressWarnings("NullAway.Init") // The test opens the database.
 class LiveCommitTest {
@@ -85,7 +91,8 @@ class LiveCommitTest {
               + "LEFT JOIN note n ON n.letter_id = l.id",
           "SELECT c.name, l.title" + LETTERS_AND_PERSONS + "JOIN place c ON c.id = p.place_id",
           "SELECT l.title, c.name FROM letter l LEFT JOIN place c ON c.id = l.place_id",
-          "SELECT n.body, RECORD_ID(n) FROM note n");
+          "SELECT n.body, RECORD_ID(n) FROM note n",
+          "SELECT p.name, k.role FROM person p JOIN link k ON k.person_id = p.id");
 
   @TempDir Path directory;
   private DatabaseEvaluator evaluator;
@@ -110,6 +117,7 @@ class LiveCommitTest {
             .toList();
     int changeCount = 0;
     int filteredCount = 0;
+    int updateCount = 0;
     try (DatabaseEvaluator opened = new DatabaseEvaluator(catalog);
         Connection writer = SqliteFixture.openWriter(directory)) {
       evaluator = opened;
@@ -123,15 +131,18 @@ class LiveCommitTest {
         DataSummary next = waitForSummary();
         if (change != null && change.connectsSummaries(summary.getId(), next.getId())) {
           changeCount++;
-          ChangeImpact impact =
-              new ChangeImpact(
-                  StateChange.fromProto(change.toProto()).changesByTable(),
-                  subquery -> readRows(subquery, Subqueries.selectAll()));
+          Map<Integer, TableChanges> changes =
+              StateChange.fromProto(change.toProto()).changesByTable();
+          Function<EncodedSubquery, @Nullable List<Row>> reader =
+              subquery -> readRows(subquery, Subqueries.selectAll());
           RecordStore previous = store;
           store = new RecordStore(SEGMENT_BYTES, cachedBytes);
-          previous.passCopy(store, change.changesByTable().keySet());
+          previous.passCopy(store, changes.keySet());
           compareResults(subqueries.get(random.nextInt(subqueries.size())));
-          previous.moveEntries(store, impact);
+          long unchangedBytes = previous.getCopy().applyChanges(changes, _ -> null).getByteCount();
+          assertThat(store.setCopy(previous.getCopy().applyChanges(changes, reader))).isTrue();
+          updateCount += store.getCopyByteCount() > unchangedBytes ? 1 : 0;
+          previous.moveEntries(store, new ChangeImpact(changes, reader));
         } else if (summary.getId() != next.getId()) {
           store.close();
           store = new RecordStore(SEGMENT_BYTES, cachedBytes);
@@ -144,6 +155,7 @@ class LiveCommitTest {
     store.close();
     assertThat(cachedBytes).hasValue(0);
     assertThat(changeCount).isGreaterThan(COMMIT_COUNT / 2);
+    assertThat(updateCount).isGreaterThan(COMMIT_COUNT / 8);
     assertThat(filteredCount).isGreaterThan(COMMIT_COUNT / 2);
     assertThat(nonEmptyHitCount).isGreaterThan(5 * COMMIT_COUNT);
   }
