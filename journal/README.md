@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Copies of small tables at the coordinator](table-copies.md)
 - [Which members a query asks](routing-index.md)
 - [The tail and the cost of live members](live-tail.md)
+- [What members cost once their tables are copied](member-costs.md)
 
 ## Coordinators and clients
 

@@ -70,7 +70,17 @@ enum JvmProfile {
    * start, so the first queries do not run in the interpreter.
    */
   private static final String C1_OPTIONS =
-      "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
+      "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly";
+
+  /** A peer on one core has its subquery path compiled by a short warm-up, before it listens. */
+  private static final String SINGLE_CORE_THRESHOLDS =
+      "-XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
+
+  /**
+   * Loops are compiled early. Other methods keep their threshold, since a member runs most of them
+   * too seldom to repay the compiler. See journal/member-costs.md.
+   */
+  private static final String MULTI_CORE_THRESHOLDS = "-XX:Tier3BackEdgeThreshold=1000";
 
   /**
    * A coordinator's pauses delay every query, and more threads keep them short. Such a host has few
@@ -145,7 +155,8 @@ enum JvmProfile {
 
   /** {@code snapshotBytes} estimates what the member publishes, and is 0 if it is live. */
   List<String> listOptions(int coreCount, int memberCount, long snapshotBytes) {
-    String hostOptions = usesC2(coreCount, snapshotBytes) ? "" : C1_OPTIONS;
+    String thresholds = coreCount == 1 ? SINGLE_CORE_THRESHOLDS : MULTI_CORE_THRESHOLDS;
+    String hostOptions = usesC2(coreCount, snapshotBytes) ? "" : C1_OPTIONS + " " + thresholds;
     if (this == COORDINATOR) {
       hostOptions =
           (memberCount >= MIN_LARGE_NETWORK_MEMBER_COUNT
