@@ -15,7 +15,7 @@ and `-Dpeerquery.copyTables=false` shows what those can expect.
 | Each fetch earns its member a credit of 200 rows, and the tables of a fetch are scanned once the credit covers their estimate | No size has to be known, and the scans cost about as much as the fetches so far. The first limit is 8,192 rows, and the second 65,536. Each failure multiplies the estimate. |
 | A scan is an ordinary subquery for the columns that fetches have needed | Members need no new code, and long texts that no query reads stay where they are. |
 | Rows stay packed, and indexes are arrays | The collector sees a few objects for each table. Decoded rows were estimated at three times the memory, and were not built. |
-| A copy belongs to the cache's state of its member | So every rule that drops cached records drops it too. A commit keeps the tables that have not changed, and the next miss scans the others. |
+| A copy belongs to the cache's state of its member | So every rule that drops cached records drops it too. A commit keeps the tables that have not changed, and [updates those that have lost no row](member-costs.md#copies-after-a-commit). |
 | A lookup in a copy earns a quarter of the credit | A member that commits all the time is not scanned more than its queries repay. |
 | Indexes of terms are built in the background, after a miss | One query can meet a new column at hundreds of members. |
 | Filters are [requested](routing-index.md) only once a scan has failed | A copy makes them useless. On `varied`, the summaries of the first 1,000 queries fell from 252 to 76 MB. |
@@ -38,7 +38,7 @@ The load average was 60 to 150 on 32 threads, and one build varied by a quarter,
 | | With them: 166 scanned rows a query, nearly all wasted in the first 1,500 | 1.42 | | 7.4; 2.3 | 2 |
 
 The scans read about 8 million rows in the first 1,500 queries, at about 4 µs each for the coordinator. Each coordinator makes its own.
-In a cluster of 66 live `varied` members with a commit a minute each, a commit cost each coordinator a scan of about 3,300 rows. Patching a copy with the changed rows was not built.
+In a cluster of 66 live `varied` members with a commit a minute each, a commit cost each coordinator a scan of about 3,300 rows. That was before copies were [updated by a lookup](member-costs.md#copies-after-a-commit).
 
 ## Other changes
 
