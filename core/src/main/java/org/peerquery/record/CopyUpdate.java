@@ -44,6 +44,11 @@ final class CopyUpdate {
       return null;
     }
     List<Row> rows = IntStream.range(0, table.getRowCount()).mapToObj(table::readRow).toList();
+    // The scan may have omitted a subsumed row, which counts as deleted if its record has changed.
+    if (table.getColumns().get(getRecordColumn(schema, table))
+        && rows.stream().anyMatch(changes::maySubsumeDeletedRow)) {
+      return null;
+    }
     List<Row> suspectRows = rows.stream().filter(changes::mayBeDeleted).toList();
     List<Row> changedRows =
         Stream.concat(suspectRows.stream(), changes.insertedRows().stream()).toList();
@@ -78,7 +83,7 @@ final class CopyUpdate {
   /** Takes the most selective published column that has a value in all {@code changedRows}. */
   private static @Nullable Lookup planLookup(
       RecordSchema schema, TableCopy table, List<Row> rows, List<Row> changedRows) {
-    int recordColumn = schema.getColumnCount(table.getTableIndex()) - 1;
+    int recordColumn = getRecordColumn(schema, table);
     Lookup best = null;
     for (int column : BitSets.listIndexes(table.getColumns().get(0, recordColumn))) {
       Set<Object> values = new HashSet<>();
@@ -91,5 +96,9 @@ final class CopyUpdate {
       }
     }
     return best;
+  }
+
+  private static int getRecordColumn(RecordSchema schema, TableCopy table) {
+    return schema.getColumnCount(table.getTableIndex()) - 1;
   }
 }

@@ -24,16 +24,31 @@ public record TableChanges(List<Row> insertedRows, List<char[]> deletedRows) {
   /** Returns whether {@code row}, in which NULL stands for any cell, may be a deleted row. */
   boolean mayBeDeleted(Row row) {
     for (char[] hashes : deletedRows) {
-      int columnCount = Math.min(row.size(), hashes.length);
-      int column = 0;
-      while (column < columnCount
-          && (row.get(column) == null || hashCell(row.get(column)) == hashes[column])) {
-        column++;
-      }
-      if (column == columnCount) {
+      if (matchesHashes(row, hashes, /* ignoresNullHashes= */ false)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code row} may subsume a deleted row that has NULL in one of its cells. */
+  boolean maySubsumeDeletedRow(Row row) {
+    return deletedRows.stream()
+        .anyMatch(
+            hashes ->
+                matchesHashes(row, hashes, /* ignoresNullHashes= */ true)
+                    && !matchesHashes(row, hashes, /* ignoresNullHashes= */ false));
+  }
+
+  private static boolean matchesHashes(Row row, char[] hashes, boolean ignoresNullHashes) {
+    for (int column = 0; column < Math.min(row.size(), hashes.length); column++) {
+      Object cell = row.get(column);
+      if (cell != null
+          && hashCell(cell) != hashes[column]
+          && !(ignoresNullHashes && hashes[column] == hashCell(null))) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +159,48 @@ class LiveCommitTest {
     assertThat(updateCount).isGreaterThan(COMMIT_COUNT / 8);
     assertThat(filteredCount).isGreaterThan(COMMIT_COUNT / 2);
     assertThat(nonEmptyHitCount).isGreaterThan(5 * COMMIT_COUNT);
+  }
+
+  /** The member omits the first note from its results until that gets a record of its own. */
+  @Test
+  void subsumedRowAppearsOnceItsRecordChanges() throws Exception {
+    SqliteFixture.assumeWatchable(directory);
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT);
+            CREATE TABLE page (id INTEGER PRIMARY KEY, letter_id INTEGER REFERENCES letter);
+            CREATE TABLE note (page_id INTEGER REFERENCES page, author TEXT, body TEXT);
+            INSERT INTO letter VALUES (1, 'First');
+            INSERT INTO page VALUES (1, 1), (2, 1);
+            INSERT INTO note VALUES (1, 'Nameb', NULL), (2, 'Nameb', 'Torn');
+            """,
+            "tables: all\nrecords: {page: letter_id, note: page_id}");
+    PeerSubquery subquery =
+        PlannedNames.planSubquery(
+            "member", catalog.getLayout(), "SELECT n.author, n.body, RECORD_ID(n) FROM note n");
+    try (DatabaseEvaluator opened = new DatabaseEvaluator(catalog);
+        Connection writer = SqliteFixture.openWriter(directory)) {
+      evaluator = opened;
+      var _ = waitForSummary();
+      // A member describes no change before its second commit.
+      Jdbc.executeSql(writer, "INSERT INTO letter VALUES (2, 'Second')");
+      var _ = awaitChange();
+      DataSummary summary = waitForSummary();
+      compareResults(subquery);
+      Jdbc.executeSql(writer, "UPDATE page SET letter_id = 2 WHERE id = 1");
+      StateChange change = Objects.requireNonNull(awaitChange());
+      assertThat(change.connectsSummaries(summary.getId(), waitForSummary().getId())).isTrue();
+      Function<EncodedSubquery, @Nullable List<Row>> reader =
+          lookup -> readRows(lookup, Subqueries.selectAll());
+      RecordStore previous = store;
+      store = new RecordStore(SEGMENT_BYTES, cachedBytes);
+      assertThat(store.setCopy(previous.getCopy().applyChanges(change.changesByTable(), reader)))
+          .isTrue();
+      previous.moveEntries(store, new ChangeImpact(change.changesByTable(), reader));
+      compareResults(subquery);
+    }
   }
 
   private void compareResults(PeerSubquery subquery) {
