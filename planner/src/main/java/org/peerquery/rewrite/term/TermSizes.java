@@ -41,6 +41,15 @@ public final class TermSizes {
     return size;
   }
 
+  /** Like {@link #measureTree}, for the term and the guards of {@code output}. */
+  public static long measureOutput(Output output) {
+    long size = measureTree(output.term());
+    for (Constraint.Member guard : output.guards()) {
+      size += measureTree(guard.term());
+    }
+    return size;
+  }
+
   /** Returns the estimated bytes of the constants in {@code goal}. */
   public static long estimateConstants(Goal goal) {
     long[] byteCount = {0};
