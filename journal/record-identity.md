@@ -75,3 +75,19 @@ Both ran on seeds 1,000 to 2,499. `KeysByRowTest` passed all. `RecordIdentityTes
 Of the first 500 chains with cycles, five gave a `partial` answer. Four had network scope on the
 cycle, and two of those took over a minute. The fifth had it before a cycle that needed the chase. The test now draws no network
 scope on a cycle, and accepts a partial answer only in a cyclic network with network scope.
+
+## A second spelling in an undeclared column
+
+A mapping that fills a natural key and another column from one expression links the two. If a further rule gave that
+column another spelling, such as `'JENA ' || box`, that use had no parent rule, and the whole key fell to clause 4 even
+under `BY ROW`. On three real peers, two diaries in one box got both authors. A save refused such a mapping as
+`ambiguous_key`, but the first load of `cluster up` served it. `irregular` with seed 112 has 7 of them at 800 peers.
+
+A refused key now gets clause 2 if it has that clause without the groups of uses that fill only undeclared columns. We
+did not extend this to keys that a save accepts, since that would change what saved mappings mean.
+
+On that network, `bench-engine` gave 397 of the first 400 answers unchanged. Each of the other three lost one pairing of
+cells from two rows that an earlier mapping had made of one record. The rewritings of a query fell from 6,927 to 3,734.
+
+The test is not a case file. With three more peers, `CaseNetworkTest` ran out of its 20,000 file descriptors on 8 cores.
+Whether it has enough there without them was not tried.

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.execute.Answer;
@@ -63,6 +64,35 @@ final class KeysByRowTest {
   Stream<DynamicTest> twoRulesPairDifferentRowsOnlyThroughAListedKey() {
     return IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
         .mapToObj(seed -> dynamicTest("seed " + seed, () -> checkSeed(seed)));
+  }
+
+  @Test
+  void prefixedCopyOfANaturalKeyInAnUndeclaredColumnPairsNoRows() {
+    String sql =
+        """
+        SET KEYS BY ROW;
+        INSERT INTO b.unit (code, first) SELECT box, title FROM a.letter;
+        INSERT INTO b.party (code, first) SELECT box, place FROM a.letter;
+        INSERT INTO b.note (first) SELECT box FROM a.letter;
+        INSERT INTO b.note (first) SELECT 'A ' || box FROM ONLY a.letter""";
+    CaseFile caseFile =
+        new CaseFile(
+            "prefixed_copy",
+            null,
+            new TreeMap<>(Map.of("a", createSource(), "b", createTarget(true))),
+            new TreeMap<>(Map.of("a_to_b", sql)),
+            List.of());
+    try (LocalNetwork network = new LocalNetwork(caseFile.writeNetwork(scratchDirectory))) {
+      Query query =
+          network.parseQuery(
+              "b",
+              "SELECT u.first, p.first FROM unit u JOIN party p ON p.code = u.code",
+              List.of());
+      Answer answer = network.executeQuery("b", query, Map.of(), ExecutionLimits.DEFAULT);
+      assertThat(answer.rows().stream().map(Row::toList))
+          .containsExactlyInAnyOrder(
+              List.of("title letter1", "place letter1"), List.of("title letter2", "place letter2"));
+    }
   }
 
   private void checkSeed(int seed) {
