@@ -157,6 +157,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Runs of release 0.2.0 and its fixes](runs-of-0.2.0.md)
 - [The runs at 800 peers after the first engine runs](second-engine-runs.md)
 - [The runs at 800 peers that first held the rate, and the new seeds that did not](third-engine-runs.md)
+- [The runs at 800 peers with table copies and prepared plans](fourth-engine-runs.md)
 - [The first run on a fourth network](fourth-network.md)
 
 ## Project
