@@ -151,6 +151,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [A fair comparison with postgres_fdw](postgres-fdw.md)
 - [Each feature's time through HTTP, the command line and the console](feature-timings.md)
 - [The history checker](history-checker.md)
+- [The final check of the record engine](final-check.md)
 - [The four catalog systems as an example](catalogs-example.md)
 - [Benchmarks on networks without an oracle](query-file-benchmark.md)
 - [The first runs of the new engine on a cluster](first-engine-runs.md)
