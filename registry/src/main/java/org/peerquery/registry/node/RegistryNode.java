@@ -154,7 +154,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     voterReceipts = new VoterReceipts(transport, directory);
     transport.registerRequestHandler(
         Protocol.RECEIPTS,
-        _ -> CompletableFuture.completedFuture(voterReceipts.encodeReply(service.signReceipt())));
+        _ -> Tasks.submitTask(requestPool, () -> voterReceipts.encodeReply(service.signReceipt())));
     survey = new NetworkSurvey(transport, directory, service.getContacts(), voterReceipts);
     voterDuties =
         new VoterDuties(

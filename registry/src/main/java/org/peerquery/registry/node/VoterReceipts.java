@@ -55,7 +55,10 @@ final class VoterReceipts {
     return receiptsByFingerprint.get(signer.fingerprint());
   }
 
-  /** Encodes the reply to {@link Protocol#RECEIPTS}. It does not block. */
+  /**
+   * Encodes the reply to {@link Protocol#RECEIPTS}. A first map field loads protobuf's descriptors,
+   * so neither this nor the decoding may run on an event loop.
+   */
   byte[] encodeReply(RegistryProto.@Nullable JoinReceipt ownReceipt) {
     Map<String, RegistryProto.JoinReceipt> receipts = new HashMap<>(receiptsByFingerprint);
     Member local = directory.findSavedMember(transport.getLocalName());
@@ -84,7 +87,7 @@ final class VoterReceipts {
                         Protocol.RECEIPTS,
                         Protocol.encodeEmptyRequest(),
                         Deadline.afterMillis(TIMEOUT_MILLIS))
-                    .thenApply(VoterReceipts::decodeReceipts))
+                    .thenApplyAsync(VoterReceipts::decodeReceipts, Thread::startVirtualThread))
         .values()
         .forEach(receipts -> receipts.forEach(merged::putIfAbsent));
     merged

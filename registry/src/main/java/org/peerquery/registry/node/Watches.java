@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -40,7 +39,10 @@ final class Watches {
   private final Supplier<RegistryState> states;
   private final BiConsumer<String, VersionStamp> stampListener;
   private final ContactLog contacts = new ContactLog();
-  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+
+  /** A message's first hash loads protobuf's descriptors, which would stall the event loop. */
+  private final Map<CompletableFuture<byte[]>, Watch> watchesByReply = new ConcurrentHashMap<>();
+
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
   private volatile ProblemIndex problemIndex = ProblemIndex.EMPTY;
 
@@ -91,8 +93,8 @@ final class Watches {
             OptionalInt.of(watch.known.getReleaseNumber()),
             watch.known.getLacksSnapshot()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
-    watches.add(watch);
-    var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));
+    watchesByReply.put(watch.reply, watch);
+    var _ = watch.reply.whenComplete((reply, failure) -> watchesByReply.remove(watch.reply));
     NodeStatus status = statuses.get();
     if (!status.hasLeader() || isOutdated(watch, status, getIndex())) {
       answer.run();
@@ -110,7 +112,7 @@ final class Watches {
   void answerOutdatedWatches() {
     NodeStatus status = statuses.get();
     ManifestIndex current = getIndex();
-    for (Watch watch : watches) {
+    for (Watch watch : watchesByReply.values()) {
       if (isOutdated(watch, status, current)) {
         answerWatch(watch, status, current);
       }
