@@ -5,5 +5,5 @@
   right after that member's promotion took 250 to 500 ms, and a member that is silent for about 500 ms is given up.
 - **Cause:** A log of loaded classes showed the event loop in protobuf's descriptors for 450 ms. The first watch loaded them, because
   the set of watches hashed its request. The map field of the voters' receipts needs them too.
-- **Fix:** Watches are keyed by their reply, and receipts are encoded and decoded on virtual threads.
+- **Fix:** Watches are keyed by identity, and receipts are encoded and decoded on virtual threads.
 - **Test:** None of its own. In one more run no event loop loaded the descriptors, and those queries took at most 151 ms.

@@ -41,7 +41,7 @@ final class Watches {
   private final ContactLog contacts = new ContactLog();
 
   /** A message's first hash loads protobuf's descriptors, which would stall the event loop. */
-  private final Map<CompletableFuture<byte[]>, Watch> watchesByReply = new ConcurrentHashMap<>();
+  private final Map<Object, Watch> watchesByKey = new ConcurrentHashMap<>();
 
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
   private volatile ProblemIndex problemIndex = ProblemIndex.EMPTY;
@@ -93,8 +93,9 @@ final class Watches {
             OptionalInt.of(watch.known.getReleaseNumber()),
             watch.known.getLacksSnapshot()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
-    watchesByReply.put(watch.reply, watch);
-    var _ = watch.reply.whenComplete((reply, failure) -> watchesByReply.remove(watch.reply));
+    Object key = new Object();
+    watchesByKey.put(key, watch);
+    var _ = watch.reply.whenComplete((reply, failure) -> watchesByKey.remove(key));
     NodeStatus status = statuses.get();
     if (!status.hasLeader() || isOutdated(watch, status, getIndex())) {
       answer.run();
@@ -112,7 +113,7 @@ final class Watches {
   void answerOutdatedWatches() {
     NodeStatus status = statuses.get();
     ManifestIndex current = getIndex();
-    for (Watch watch : watchesByReply.values()) {
+    for (Watch watch : watchesByKey.values()) {
       if (isOutdated(watch, status, current)) {
         answerWatch(watch, status, current);
       }
