@@ -160,6 +160,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [The runs at 800 peers that first held the rate, and the new seeds that did not](third-engine-runs.md)
 - [The runs at 800 peers with table copies and prepared plans](fourth-engine-runs.md)
 - [The first run on a fourth network](fourth-network.md)
+- [The regression scripts and an upgrade on the final code](final-scripts.md)
 
 ## Project
 
