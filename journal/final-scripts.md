@@ -9,13 +9,13 @@ The README's demo worked from a fresh clone, and `examples/letters` counted 8,20
 
 | Script | Result | At 520b8552 |
 | --- | --- | --- |
-| `delayed_retry_overwrites_change` | **An open regression.** A `DELETE` got 503 in both runs. | Passed twice |
+| `delayed_retry_overwrites_change` | **A regression, now fixed.** A `DELETE` got 503 in both runs. | Passed twice |
 | `known_k4_k5_cold_start_answers_late` | Failed: 471 of 3,041 and 875 of 3,200 responses were late, nearly all refusals on new connections. Late refusals at a cold start are a known issue. | Not run |
 | `recover_prefers_uncommitted_log` | Its setup failed three times: the old leader appended too few changes. | The same |
 | `sqlite_wal_other_user` | Its setup failed, because the user `daemon` may not run this host's Python. | Not run |
 
 The regression came from 2d1a56a9, which keeps a silent connection for 10 s while the other host acknowledges its pings. A stalled TCP proxy acknowledges too, so a member lost all voters for that long.
-A trial that replaces connections to voters after 1 s again passed the script in its one run, and is not merged. The effect at 800 peers was not measured.
+Connections to voters are replaced after 1 s again. The script then passed in its one run, and the new test fails without the change. The effect at 800 peers was not measured.
 
 Not run, or interrupted, for lack of time: `postgres_rows_are_encoded_after_timeout`, `slow_disk_blocks_deadline_timer`, `word_search_blocks_deadline_timer`, `cached_plans_exhaust_coordinator_heap`,
 `one_query_crashes_coordinator_and_voters`, `saved_mapping_fails_all_queries`, the three `refused_thread*` scripts, the load generators and the refusal cases.

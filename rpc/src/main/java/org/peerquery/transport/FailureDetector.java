@@ -37,7 +37,9 @@ final class FailureDetector {
 
   /**
    * A connection whose pings the other host acknowledges is kept this long. Its process is paused
-   * or overloaded, and the handshakes of all its callers would delay its recovery.
+   * or overloaded, and the handshakes of all its callers would delay its recovery. A connection to
+   * a voter is not: a stalled proxy acknowledges too, and without the voters every change and query
+   * of this member fails.
    */
   private static final long BUSY_RECOVERY_PERIOD_MILLIS = 10_000;
 
@@ -230,7 +232,9 @@ final class FailureDetector {
         // A handshake has its own timeout.
         suspectedMillis += CHECK_INTERVAL_MILLIS;
         if (isEstablished && suspectedMillis % RECOVERY_PERIOD_MILLIS == 0) {
-          if (suspectedMillis < BUSY_RECOVERY_PERIOD_MILLIS && connection.reachesHost()) {
+          if (suspectedMillis < BUSY_RECOVERY_PERIOD_MILLIS
+              && !connection.isToVoter()
+              && connection.reachesHost()) {
             connection.sendPing();
           } else {
             connection.closeConnection(MessageStream.CloseReason.SILENT, describeSilence());

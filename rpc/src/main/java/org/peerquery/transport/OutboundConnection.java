@@ -70,6 +70,10 @@ final class OutboundConnection extends Connection {
         && streamListeners.isEmpty();
   }
 
+  boolean isToVoter() {
+    return destination != null && destination.hasRole(Role.VOTER);
+  }
+
   boolean isWritable() {
     return isEstablished ? hasQueueSpace() : queuedFrameBytes < MAX_QUEUED_BYTES;
   }

@@ -161,6 +161,23 @@ class NettyTransportTest {
   }
 
   @Test
+  void replacesTheSilentConnectionToAVoterAlthoughItsHostAcknowledges() {
+    TestPeer voter = createPeer(Identity.generateIdentity("kiel"));
+    addressBook.putMember(voter.bindPort(0, Role.VOTER));
+    sendRequest(bonn, "kiel", ECHO).join();
+    long handshakeCount = bonn.getTransport().getCounters().handshakes();
+
+    voter.pauseEventLoop();
+    assertThat(getErrorCode(sendRequest(bonn, "kiel", ECHO))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    waitUntil(
+        "half of the busy recovery period has passed", Deadline.afterMillis(5_000)::isExpired);
+    voter.resumeEventLoop();
+    waitUntil("the voter is trusted", () -> !bonn.getTransport().isSuspected("kiel"));
+    sendRequest(bonn, "kiel", ECHO).join();
+    assertThat(bonn.getTransport().getCounters().handshakes()).isGreaterThan(handshakeCount);
+  }
+
+  @Test
   void measuresTheRoundTripWithoutATlsHandshake() {
     assertThat(bonn.getTransport().measureRoundTripNanos("jena").join()).isNotNegative();
     assertThat(bonn.getTransport().getCounters().handshakes()).isZero();
