@@ -1,6 +1,8 @@
 package org.peerquery.importer;
 
 import java.io.BufferedReader;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,15 +44,17 @@ public final class RefreshProcess {
 
   /**
    * Returns the import's notes, or throws {@code UNAVAILABLE} with the catalog unchanged. An
-   * interrupt ends the process.
+   * interrupt ends the process. The child gets the text of {@code config}, since an edited file may
+   * name a source whose rows only its edited views hide.
    */
-  public static List<String> refreshCatalog(Path configFile) {
+  public static List<String> refreshCatalog(PeerConfig config) {
     try {
       Process process =
-          new ProcessBuilder(createCommand(configFile)).redirectErrorStream(true).start();
+          new ProcessBuilder(createCommand(config.file())).redirectErrorStream(true).start();
       try {
         FutureTask<List<String>> output = new FutureTask<>(() -> readLines(process));
         Thread.ofPlatform().name("import-output").daemon().start(output);
+        sendConfigText(process, config.fileText());
         int exitStatus = process.waitFor();
         List<String> messages =
             output.get().stream()
@@ -73,6 +77,25 @@ public final class RefreshProcess {
     } catch (IOException | ExecutionException e) {
       throw createError(e.toString());
     }
+  }
+
+  private static void sendConfigText(Process process, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    try {
+      DataOutputStream input = new DataOutputStream(process.getOutputStream());
+      input.writeInt(bytes.length);
+      input.write(bytes);
+      input.flush();
+    } catch (IOException e) {
+      // The child has exited, and its status and output show why.
+    }
+  }
+
+  private static String receiveConfigText() throws IOException {
+    DataInputStream input = new DataInputStream(System.in);
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   private static PeerQueryException createError(String problem) {
@@ -110,12 +133,13 @@ public final class RefreshProcess {
     return command;
   }
 
-  /** The argument is the path of {@code peer.yaml}. */
+  /** The argument is the path of {@code peer.yaml}, and the standard input has its text. */
   static void main(String[] arguments) {
-    Thread.ofPlatform().daemon().start(RefreshProcess::exitWithParent);
     PrintStream out = new PrintStream(System.out, true, StandardCharsets.UTF_8);
     try {
-      CatalogImporter.refreshCatalog(PeerConfig.loadFile(Path.of(arguments[0])), _ -> {})
+      PeerConfig config = PeerConfig.parseText(Path.of(arguments[0]), receiveConfigText());
+      Thread.ofPlatform().daemon().start(RefreshProcess::exitWithParent);
+      CatalogImporter.refreshCatalog(config, _ -> {})
           .ifPresent(report -> report.notes().forEach(note -> printMessage(out, note)));
     } catch (PeerQueryException | IOException e) {
       printMessage(out, e instanceof IOException ? e.toString() : String.valueOf(e.getMessage()));
@@ -127,7 +151,7 @@ public final class RefreshProcess {
     out.println(MESSAGE_PREFIX + message.replaceAll("\\p{Cc}", " "));
   }
 
-  /** The parent never writes, so the input ends only when it exits or is killed. */
+  /** The parent writes nothing more, so the input ends only when it exits or is killed. */
   private static void exitWithParent() {
     try {
       System.in.transferTo(OutputStream.nullOutputStream());

@@ -1,7 +1,7 @@
 package org.peerquery.publish;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -135,7 +135,7 @@ public final class Publisher implements AutoCloseable {
     log =
         new PublishLog(
             logFile,
-            Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())),
+            Arrays.hashCode(catalog.getConfig().fileText().getBytes(StandardCharsets.UTF_8)),
             WithdrawnTables.encodeViews(catalog.getConfig()));
     if (catalog.getAcceptedLayout().tables().isEmpty()) {
       recordLostAcceptedLayout();

@@ -80,7 +80,7 @@ final class SnapshotDrafter {
     }
     recordProgress(SnapshotProgress.Phase.EXPORTING, 0, 0);
     try {
-      return RefreshProcess.refreshCatalog(catalog.getConfig().file());
+      return RefreshProcess.refreshCatalog(catalog.getConfig());
     } catch (PeerQueryException e) {
       if (!allowsOldCatalog
           || isClosed.getAsBoolean()

@@ -17,10 +17,12 @@ import org.peerquery.model.Volunteering;
  *
  * @param source what replaces the database at each publish, or null
  * @param tables the listed tables, or null for {@code all}
+ * @param fileText the content of {@code file} when it was loaded
  * @param views the SQL of each view by name
  */
 public record PeerConfig(
     Path file,
+    String fileText,
     Database database,
     @Nullable Source source,
     @Nullable List<Name> tables,
@@ -41,13 +43,20 @@ public record PeerConfig(
 
   /** {@code defaults} supplies the snapshot settings that the file omits. */
   public static PeerConfig loadFile(Path peerYaml, Publishing defaults) {
-    return new PeerConfigParser(peerYaml, defaults).parseConfig();
+    return new PeerConfigParser(peerYaml, PeerConfigParser.readFile(peerYaml), defaults)
+        .parseConfig();
+  }
+
+  /** Parses the {@link #fileText} of an earlier load, whatever {@code peerYaml} contains now. */
+  public static PeerConfig parseText(Path peerYaml, String fileText) {
+    return new PeerConfigParser(peerYaml, fileText, Publishing.DEFAULT).parseConfig();
   }
 
   /** Returns the configuration of a {@code file} that names a database and publishes nothing. */
   public static PeerConfig ofDatabase(Path file, Database database) {
     return new PeerConfig(
         file,
+        "",
         database,
         null,
         List.of(),

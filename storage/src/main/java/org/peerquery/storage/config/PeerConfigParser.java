@@ -113,10 +113,10 @@ final class PeerConfigParser {
   private final String fileText;
   private final ScalarCheck scalars;
 
-  PeerConfigParser(Path file, Publishing publishingDefaults) {
+  PeerConfigParser(Path file, String fileText, Publishing publishingDefaults) {
     this.file = file;
     this.publishingDefaults = publishingDefaults;
-    this.fileText = readFile(file);
+    this.fileText = fileText;
     this.scalars = new ScalarCheck(fileText);
   }
 
@@ -151,6 +151,7 @@ final class PeerConfigParser {
     PeerConfig.Database database = parseDatabase(settings);
     return new PeerConfig(
         file,
+        fileText,
         database,
         parseSource(settings.get("source"), database),
         publishesAll ? null : readList(tables, this::readName),
@@ -204,7 +205,7 @@ final class PeerConfigParser {
     return template;
   }
 
-  private static String readFile(Path file) {
+  static String readFile(Path file) {
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw createFileError(file, "is larger than the limit of " + MAX_FILE_BYTES + " bytes.");
