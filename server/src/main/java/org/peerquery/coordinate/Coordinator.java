@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.admission.AdmissionController;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.execute.PhaseTimer;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NetworkView;
@@ -127,12 +128,17 @@ final class Coordinator implements AutoCloseable {
     if (activeCount.get() >= MAX_ACTIVE_COUNT) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
     }
+    long arrivalNanos = System.nanoTime();
     CompletableFuture<QueryReply> response =
         call.body().maxStalenessMillis() > 0
             ? runAllowingStaleness(call, deadline)
             : runWithConfirmation(call, mayDecline, deadline);
     activeCount.incrementAndGet();
-    return response.whenComplete((_, _) -> activeCount.decrementAndGet());
+    return response.whenComplete(
+        (_, failure) -> {
+          activeCount.decrementAndGet();
+          PhaseTimer.logQuery(call.id(), arrivalNanos, failure == null);
+        });
   }
 
   long getMeanWaitNanos() {
@@ -295,7 +301,9 @@ final class Coordinator implements AutoCloseable {
     try (permit) {
       permit.recordStart();
       dispatcher.prepareQuery();
-      QueryReply reply = getPipeline().runQuery(call, view, deadline, permit, permit);
+      QueryReply reply =
+          PhaseTimer.timeExecution(
+              call.id(), () -> getPipeline().runQuery(call, view, deadline, permit, permit));
       permit.recordAnswer(
           reply.getJson().size(),
           reply

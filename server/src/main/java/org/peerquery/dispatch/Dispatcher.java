@@ -21,6 +21,9 @@ public interface Dispatcher {
     /** Runs once if nearly all peers have answered, and the rest take much longer. */
     default void handleStragglers() {}
 
+    /** Receives the subquery whose result completes the dispatch, if the dispatch had to wait. */
+    default void handleLastResult(PeerSubquery subquery) {}
+
     /** Runs for each subquery that its member has to evaluate, because no records serve it. */
     default void handleAssembledSubquery() {}
 

@@ -33,6 +33,7 @@ final class ResultCollector {
   private final CompletableFuture<List<SubqueryResult>> future = new CompletableFuture<>();
   private final List<Runnable> cancellations = new ArrayList<>();
   private IntConsumer overflowListener = _ -> {};
+  private IntConsumer lastResultListener = _ -> {};
   private Runnable stragglerListener = () -> {};
   private @Nullable EventLoop timerLoop;
   private int pendingCount;
@@ -53,6 +54,10 @@ final class ResultCollector {
   /** Sets the receiver of the index of each result that arrives with {@code ROW_LIMIT}. */
   void setOverflowListener(IntConsumer listener) {
     overflowListener = listener;
+  }
+
+  void setLastResultListener(IntConsumer listener) {
+    lastResultListener = listener;
   }
 
   void setStragglerListener(Runnable listener) {
@@ -173,6 +178,7 @@ final class ResultCollector {
       overflowListener.accept(index);
     }
     if (--pendingCount == 0) {
+      lastResultListener.accept(index);
       failPending(UnreachedReason.TIMEOUT);
     } else {
       watchStragglers();

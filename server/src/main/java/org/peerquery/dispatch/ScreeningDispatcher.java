@@ -116,6 +116,7 @@ record ScreeningDispatcher(
       ProgressListener listener) {
     ResultCollector collector = new ResultCollector(subqueries.size(), MemoryPool.SHARED);
     collector.setOverflowListener(index -> listener.handleOverflow(subqueries.get(index)));
+    collector.setLastResultListener(index -> listener.handleLastResult(subqueries.get(index)));
     collector.setStragglerListener(listener::handleStragglers);
     listener.setExpiryAction(collector::deliverArrivedResults);
     Dispatch dispatch =

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -169,10 +171,12 @@ final class Execution {
         boolean awaitsStragglers = tasks.isEmpty() && awaitsOnlyStragglers();
         boolean awaitsStalledProbes = awaitsStragglers && fullDispatchCount == 0;
         permit.setSuspended(awaitsStragglers);
+        PhaseTimer.startPhase(PhaseTimer.Phase.FETCH);
         Runnable task = awaitsStragglers ? pollOrSuspendLargePermit(awaitsStalledProbes) : null;
         if (task == null) {
           task = tasks.poll(computeWaitMillis(awaitsStalledProbes), TimeUnit.MILLISECONDS);
         }
+        PhaseTimer.startPhase(PhaseTimer.Phase.MERGE);
         if (task != null) {
           task.run();
         } else if (deadline.isExpired()) {
@@ -397,6 +401,9 @@ final class Execution {
     CompletableFuture<List<SubqueryResult>> delivered = new CompletableFuture<>();
     Deadline slowThreshold = Deadline.afterMillis(MIN_SLOW_FAILURE_MILLIS);
     List<Runnable> expiryActions = new ArrayList<>(1);
+    AtomicReference<String> lastPeer = new AtomicReference<>("");
+    long startNanos = System.nanoTime();
+    PhaseTimer.startPhase(PhaseTimer.Phase.ROUTING);
     CompletableFuture<List<SubqueryResult>> reply =
         dispatcher.dispatchSubqueries(
             asker,
@@ -420,6 +427,11 @@ final class Execution {
               }
 
               @Override
+              public void handleLastResult(PeerSubquery subquery) {
+                lastPeer.set(subquery.peer());
+              }
+
+              @Override
               public void handleAssembledSubquery() {
                 readLog.recordAssembledSubquery();
               }
@@ -434,6 +446,7 @@ final class Execution {
                     });
               }
             });
+    PhaseTimer.startPhase(PhaseTimer.Phase.MERGE);
 
     Runnable timeoutAction =
         () -> {
@@ -445,6 +458,7 @@ final class Execution {
     var _ =
         reply.whenCompleteAsync(
             (results, failure) -> {
+              PhaseTimer.recordDispatch(startNanos, Objects.requireNonNull(lastPeer.get()));
               timeoutActions.remove(timeoutAction);
               fullDispatchCount -= selection.isProbe() ? 0 : 1;
               stragglingDispatches.remove(delivered);

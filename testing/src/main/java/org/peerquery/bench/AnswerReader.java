@@ -33,8 +33,15 @@ final class AnswerReader {
   private final JsonFactory jsonFactory = new JsonFactory();
   private final Map<String, Integer> peerIndexes = new HashMap<>();
   private final Map<String, Link> mappings = new HashMap<>();
+  private final List<String> extraMembers;
 
   AnswerReader(Topology topology) {
+    this(topology, List.of());
+  }
+
+  /** An answer may list {@code extraMembers} as excluded, and nowhere else. */
+  AnswerReader(Topology topology, List<String> extraMembers) {
+    this.extraMembers = extraMembers;
     for (String peer : topology.peerNames()) {
       peerIndexes.put(peer, peerIndexes.size());
     }
@@ -65,6 +72,7 @@ final class AnswerReader {
   /** {@code pathListener} receives each mapping of each path, with the peer that lists the path. */
   private ReceivedAnswer readAnswer(
       byte[] body, int asker, @Nullable BiConsumer<Integer, Link> pathListener) throws IOException {
+    String queryId = "";
     String status = "";
     long version = -1;
     long dataVersion = -1;
@@ -80,6 +88,7 @@ final class AnswerReader {
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         parser.nextToken();
         switch (field) {
+          case "query_id" -> queryId = parser.getText();
           case "status" -> status = parser.getText();
           case "version" -> version = parser.getLongValue();
           case "data_version" -> dataVersion = parser.getLongValue();
@@ -111,6 +120,7 @@ final class AnswerReader {
       compactPaths.checkPaths(parser, asker);
     }
     return new ReceivedAnswer(
+        queryId,
         status,
         version,
         dataVersion,
@@ -192,7 +202,9 @@ final class AnswerReader {
         parser.nextToken();
         if (field.equals("peers")) {
           while (hasNextElement(parser)) {
-            listingCounts[readPeer(parser)]++;
+            if (!extraMembers.contains(parser.getText())) {
+              listingCounts[readPeer(parser)]++;
+            }
           }
         } else {
           parser.skipChildren();

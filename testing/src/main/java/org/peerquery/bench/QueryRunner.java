@@ -17,12 +17,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.QueryClient.Response;
 import org.peerquery.bench.Traffic.Request;
 import org.peerquery.model.Json;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Draws, sends and checks queries. A query's latency ends before its check begins. */
 final class QueryRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryRunner.class);
+
   /** How long after a query's deadline its partial answer may still arrive. */
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(2);
 
@@ -75,7 +80,7 @@ final class QueryRunner implements AutoCloseable {
     this.traffic = traffic;
     outages = cluster.getOutages();
     timeoutMs = profile.timeout().toMillis();
-    reader = new AnswerReader(traffic.getTopology());
+    reader = new AnswerReader(traffic.getTopology(), scenario.extraMembers());
     client =
         new QueryClient(
             cluster.getPeers(),
@@ -158,9 +163,7 @@ final class QueryRunner implements AutoCloseable {
             .findEditCount(answer.version())
             .thenCompose(editCount -> checkAnswer(attempt, finishedNanos, answer, body, editCount))
             .thenApply(
-                verdict ->
-                    createSample(
-                        attempt, finishedNanos, verdict, answer.rows().size(), responseBytes));
+                verdict -> createSample(attempt, finishedNanos, verdict, answer, responseBytes));
       } catch (IOException exception) {
         failure = Verdict.createWrong("malformed answer", exception);
       }
@@ -171,7 +174,7 @@ final class QueryRunner implements AutoCloseable {
               Outcome.REFUSED, response.status() == 0 ? text : "HTTP " + response.status(), text);
     }
     return CompletableFuture.completedFuture(
-        createSample(attempt, finishedNanos, failure, 0, responseBytes));
+        createSample(attempt, finishedNanos, failure, null, responseBytes));
   }
 
   private byte[] decodeBody(Response response) throws IOException {
@@ -202,8 +205,31 @@ final class QueryRunner implements AutoCloseable {
   }
 
   private Sample createSample(
-      Attempt attempt, long finishedNanos, Verdict verdict, int rowCount, int responseBytes) {
+      Attempt attempt,
+      long finishedNanos,
+      Verdict verdict,
+      @Nullable ReceivedAnswer answer,
+      int responseBytes) {
     Request query = attempt.query();
+    int rowCount = answer == null ? 0 : answer.rows().size();
+    if (LOG.isDebugEnabled()) {
+      // Unlike the file of --samples, this can be read during a run, and survives one that fails.
+      LOG.debug(
+          "sample id={} start_unix_ms={} elapsed_us={} asker={} kind={} outcome={} row_count={} byte_count={} unreached_count={} reason={}: {}",
+          answer == null ? "" : answer.queryId(),
+          System.currentTimeMillis() - (System.nanoTime() - attempt.scheduledNanos()) / 1_000_000,
+          (finishedNanos - attempt.scheduledNanos()) / 1_000,
+          query.line().peer(),
+          query.line().kind(),
+          Report.formatName(verdict.outcome()),
+          rowCount,
+          responseBytes,
+          answer == null ? 0 : answer.unreached().size(),
+          verdict.reason().strip(),
+          (verdict.outcome() == Outcome.WRONG ? verdict.describeQuery(query.line()) : verdict)
+              .detail()
+              .strip());
+    }
     OpenLoop loop = attempt.loop();
     return new Sample(
         query.line().kind(),

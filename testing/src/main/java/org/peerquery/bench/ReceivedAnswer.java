@@ -12,6 +12,7 @@ import org.peerquery.model.Row;
  * @param listingCounts for each peer, how often covered, unreached and excluded name it
  */
 record ReceivedAnswer(
+    String queryId,
     String status,
     long version,
     long dataVersion,

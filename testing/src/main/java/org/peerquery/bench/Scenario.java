@@ -22,6 +22,7 @@ import org.peerquery.model.PeerQueryException;
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a coordinator, a relay and the registry leader at once,
  *     or null
+ * @param extraMembers members that join or leave during the run, and are the source of no mapping
  * @param auditCount the most audits after a run on a query file
  */
 public record Scenario(
@@ -39,6 +40,7 @@ public record Scenario(
     Duration editInterval,
     @Nullable Fault roleFault,
     List<ExternalOutage> externalOutages,
+    List<String> extraMembers,
     int auditCount) {
   private static final double MAX_WEAK_SHARE = 0.5;
   private static final int MAX_WRITES_PER_SECOND = 10_000;

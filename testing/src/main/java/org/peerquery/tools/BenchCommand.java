@@ -135,6 +135,13 @@ final class BenchCommand extends ReportingCommand {
   private List<String> outages = new ArrayList<>();
 
   @Option(
+      names = "--extra-member",
+      paramLabel = "NAME",
+      description =
+          "Declare a member that joins or leaves during the run, and is the source of no mapping. Repeatable.")
+  private List<String> extraMembers = new ArrayList<>();
+
+  @Option(
       names = "--audits",
       paramLabel = "N",
       description =
@@ -171,6 +178,7 @@ final class BenchCommand extends ReportingCommand {
             Duration.ofSeconds(editIntervalSeconds),
             roleFault,
             outages.stream().map(this::parseOutage).toList(),
+            extraMembers,
             auditCount);
     PrintWriter out = getOut();
     PrintWriter err = getErr();

@@ -100,6 +100,21 @@ class AnswerCheckerTest {
   }
 
   @Test
+  void acceptsAnExtraMemberOnlyIfDeclaredAndExcluded() throws IOException {
+    AnswerReader extendedReader =
+        new AnswerReader(Topology.describeNetwork(network), List.of("visitor"));
+    ObjectNode answer = buildAnswer(NO_PEER);
+    answer.withArray("excluded").addObject().putArray("peers").add("visitor");
+    byte[] excluding = Json.MAPPER.writeValueAsBytes(answer);
+    assertThat(extendedReader.readAnswer(excluding, 0).listingCounts()).containsOnly(1);
+    assertThatThrownBy(() -> reader.readAnswer(excluding, 0)).hasMessageContaining("unknown peer");
+
+    answer.withArray("/sources/0").add("visitor");
+    assertThatThrownBy(() -> extendedReader.readAnswer(Json.MAPPER.writeValueAsBytes(answer), 0))
+        .hasMessageContaining("unknown peer");
+  }
+
+  @Test
   void detectsWrongCountsMissingGroupsAndWrongSources() throws IOException {
     for (Grouping grouping : Grouping.values()) {
       expected =

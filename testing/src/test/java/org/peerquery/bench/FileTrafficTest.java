@@ -144,7 +144,8 @@ class FileTrafficTest {
         directory,
         1,
         new Scenario(
-            null, 0, false, false, null, none, 0, 0, none, 0, none, none, null, List.of(), 6));
+            null, 0, false, false, null, none, 0, 0, none, 0, none, none, null, List.of(),
+            List.of(), 6));
   }
 
   private static Verdict checkAnswer(FileTraffic traffic, Consumer<ObjectNode> change)
