@@ -1,5 +1,8 @@
 package org.peerquery.storage.operator;
 
+import org.slf4j.LoggerFactory;
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -87,8 +90,13 @@ final class ArrayEvaluation {
         rowCount,
         () -> {
           TaskState task = taskFactory.get();
-          if (collectRows(task, CANDIDATES_PER_ROW * rowCount)) {
-            throw new CompletedException(task);
+          try {
+            if (collectRows(task, CANDIDATES_PER_ROW * rowCount)) {
+              throw new CompletedException(task);
+            }
+          } catch (DamagedFileException e) {
+            LoggerFactory.getLogger(ArrayEvaluation.class)
+                .warn("Reading each row instead of a row array: {}", e.getMessage());
           }
           if (selection.page() != null) {
             scheduleAttempt(RETRY_FACTOR * rowCount);

@@ -4,6 +4,9 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
+import java.util.function.IntToLongFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,7 +27,7 @@ final class Postings {
   static final int MAX_TUPLE_COUNT = 1 << (Long.SIZE - 1 - ROW_ID_BITS);
 
   private final int segmentLength;
-  private final List<LongBuffer> segments = new ArrayList<>(1);
+  private final List<MappedWords> segments = new ArrayList<>(0);
 
   /** Each has a tuple above {@link #ROW_ID_BITS}, and a row id below. */
   private long[] entries = new long[1];
@@ -50,34 +53,42 @@ final class Postings {
   void finishRows() {
     entries = Arrays.copyOf(entries, entryCount);
     Arrays.sort(entries);
-    segments.add(LongBuffer.wrap(entries));
   }
 
   long getHeapBytes() {
     return (long) Long.BYTES * entries.length;
   }
 
-  /** Passes {@code visitor} the row ids of {@code tuple}, without the first {@code skipCount}. */
+  boolean isDamaged() {
+    return segments.stream().anyMatch(MappedWords::isDamaged);
+  }
+
+  /**
+   * Passes {@code visitor} the row ids of {@code tuple}, without the first {@code skipCount}. Throws
+   * {@link DamagedFileException} if a file is damaged.
+   */
   void visitRowIds(int tuple, int skipCount, int maxCount, LongConsumer visitor) {
     int position = -skipCount;
-    for (int index = 0; index < segments.size() && position < maxCount; index++) {
-      LongBuffer segment = segments.get(index);
-      int start = findFirstEntry(segment, tuple);
-      int length = findFirstEntry(segment, tuple + 1L) - start;
+    for (int index = 0; index <= segments.size() && position < maxCount; index++) {
+      boolean isMapped = index < segments.size();
+      IntToLongFunction segment = isMapped ? segments.get(index)::getWord : each -> entries[each];
+      int count = isMapped ? segmentLength : entries.length;
+      int start = findFirstEntry(segment, count, tuple);
+      int length = findFirstEntry(segment, count, tuple + 1L) - start;
       for (int offset = Math.max(0, -position);
           offset < length && position + offset < maxCount;
           offset++) {
-        visitor.accept(segment.get(start + offset) & ((1L << ROW_ID_BITS) - 1));
+        visitor.accept(segment.applyAsLong(start + offset) & ((1L << ROW_ID_BITS) - 1));
       }
       position += length;
     }
   }
 
-  private static int findFirstEntry(LongBuffer segment, long tuple) {
+  private static int findFirstEntry(IntToLongFunction segment, int entryCount, long tuple) {
     int low = 0;
-    for (int high = segment.limit(); low < high; ) {
+    for (int high = entryCount; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (segment.get(middle) >>> ROW_ID_BITS < tuple) {
+      if (segment.applyAsLong(middle) >>> ROW_ID_BITS < tuple) {
         low = middle + 1;
       } else {
         high = middle;
@@ -87,19 +98,15 @@ final class Postings {
   }
 
   /** The disk space is freed when the garbage collector unmaps the result. */
-  private LongBuffer writeSegment() throws IOException {
+  private MappedWords writeSegment() throws IOException {
     Arrays.sort(entries);
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * entries.length);
-    bytes.order(ByteOrder.nativeOrder()).asLongBuffer().put(entries);
+    bytes.asLongBuffer().put(entries);
     try (FileChannel file =
         FileChannel.open(
             Files.createTempFile("peerquery-index", null), READ, WRITE, DELETE_ON_CLOSE)) {
-      while (bytes.hasRemaining()) {
-        file.write(bytes);
-      }
-      return file.map(FileChannel.MapMode.READ_ONLY, 0, bytes.limit())
-          .order(ByteOrder.nativeOrder())
-          .asLongBuffer();
+      MappedWords.writeBytes(file, 0, bytes);
+      return new MappedWords(file, bytes.limit());
     }
   }
 }

@@ -156,6 +156,10 @@ public final class ValueIndexes {
     Entry previous;
     synchronized (ENTRIES) {
       previous = ENTRIES.get(key);
+      if (previous != null && previous.tuples != null && previous.tuples.postings().isDamaged()) {
+        ENTRIES.remove(key);
+        previous = null;
+      }
     }
     // A commit hardly brings a table below a limit.
     if (previous != null && (previous.stateId == stateId || previous.tuples == null)) {

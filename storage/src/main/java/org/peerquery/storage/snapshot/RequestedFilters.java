@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Extends a snapshot's summary with the filters that coordinators request. They are built in the
- * background, at most once, and end with the process. Thread-safe.
+ * background, once unless their file is damaged, and end with the process. Thread-safe.
  */
 final class RequestedFilters {
   /** A join may have this many rows for each row of the snapshot. */
@@ -59,7 +59,17 @@ final class RequestedFilters {
   }
 
   DataSummary getSummary() {
+    if (!summary.listDamagedFilters().isEmpty()) {
+      dropDamagedFilters();
+    }
     return summary;
+  }
+
+  /** The next request of such a filter builds it again. */
+  private synchronized void dropDamagedFilters() {
+    Set<FilterDefinition> damaged = summary.listDamagedFilters();
+    summary = summary.withoutFilters(damaged);
+    requested.removeAll(damaged);
   }
 
   synchronized void requestFilter(FilterDefinition definition) {
@@ -67,7 +77,7 @@ final class RequestedFilters {
       requestFilter(definition.omitValues());
     }
     if (isClosed
-        || summary.hasFilter(definition)
+        || getSummary().hasFilter(definition)
         || requested.size() >= FilterDefinition.MAX_COUNT
         || !requested.add(definition)) {
       return;

@@ -1,5 +1,8 @@
 package org.peerquery.storage.snapshot;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
+import java.util.Objects;
 import java.nio.IntBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,11 +10,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * An integer for each row id of a snapshot's table, which is 0 for an absent row. Immutable.
  *
+ * @param codes null if they are in {@code mapping}, two to a word
+ * @param length a row id from which on all codes are 0
  * @param values for {@link Kind#CELLS}, the distinct cells; the code of each is its index plus 1
  */
-public record RowArray(IntBuffer codes, List<Object> values, long heapBytes) {
+public record RowArray(
+    @Nullable IntBuffer codes,
+    @Nullable MappedWords mapping,
+    int length,
+    List<Object> values,
+    long heapBytes) {
   /** Stands for an array whose {@link Kind} does not apply to the rows. */
-  public static final RowArray INAPPLICABLE = new RowArray(IntBuffer.allocate(0), List.of(), 0);
+  public static final RowArray INAPPLICABLE = new RowArray(null, null, 0, List.of(), 0);
 
   public enum Kind {
     /** 1 for each row, unless two rows have the same record key. */
@@ -32,13 +42,24 @@ public record RowArray(IntBuffer codes, List<Object> values, long heapBytes) {
     }
   }
 
-  /** Returns a row id from which on all codes are 0. */
   public int getLength() {
-    return codes.limit();
+    return length;
   }
 
+  /** Throws {@link DamagedFileException} if that part of the array's file is damaged. */
   public int getCode(int rowId) {
-    return rowId < codes.limit() ? codes.get(rowId) : 0;
+    if (rowId >= length) {
+      return 0;
+    }
+    if (codes != null) {
+      return codes.get(rowId);
+    }
+    long word = Objects.requireNonNull(mapping).getWord(rowId / 2);
+    return (int) (rowId % 2 == 0 ? word >>> Integer.SIZE : word);
+  }
+
+  boolean isDamaged() {
+    return mapping != null && mapping.isDamaged();
   }
 
   public @Nullable Object findValue(int code) {

@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -32,10 +34,10 @@ final class RowArrayBuilder {
   private final String table;
   private final long maxValueBytes;
   private final IndexedSet<Object> values = new IndexedSet<>();
-  private final ByteBuffer buffer =
-      ByteBuffer.allocate(BUFFER_BYTES).order(ByteOrder.nativeOrder());
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private long valueBytes;
   private long maxRowId;
+  private int writtenByteCount;
 
   RowArrayBuilder(StoreConnection connection, Layout layout, RowArray.Key key, long maxValueBytes) {
     this.connection = connection;
@@ -49,7 +51,7 @@ final class RowArrayBuilder {
   RowArray buildArray(Path directory) throws IOException, SQLException {
     maxRowId = connection.queryNumber("SELECT max(id) FROM " + table);
     long byteCount = Integer.BYTES * (maxRowId + 1);
-    if (byteCount > Integer.MAX_VALUE
+    if (byteCount > MappedWords.MAX_BYTE_COUNT
         || (key.kind() == RowArray.Kind.RECORDS && hasRepeatedRecordKey())) {
       return RowArray.INAPPLICABLE;
     }
@@ -60,22 +62,21 @@ final class RowArrayBuilder {
       IntBuffer codes = buffer.flip().asIntBuffer();
       return new RowArray(
           IntBuffer.allocate(codes.limit()).put(codes).flip(),
+          null,
+          codes.limit(),
           values.listElements(),
           valueBytes + byteCount);
     }
-    if (byteCount > DiskReserve.countAvailableBytes(directory)) {
+    if (MappedWords.countFileBytes(byteCount) > DiskReserve.countAvailableBytes(directory)) {
       throw new IOException(directory + " lacks the space for " + byteCount + " bytes");
     }
     try (FileChannel file =
         FileChannel.open(
             SnapshotStore.createTemporaryFile(directory), READ, WRITE, DELETE_ON_CLOSE)) {
-      // A full disk would crash a write to the mapping.
       Flush flush =
           () -> {
-            buffer.flip();
-            while (buffer.hasRemaining()) {
-              file.write(buffer);
-            }
+            MappedWords.writeBytes(file, writtenByteCount, buffer.flip());
+            writtenByteCount += buffer.limit();
             buffer.clear();
           };
       if (!scanRows(flush)) {
@@ -83,9 +84,9 @@ final class RowArrayBuilder {
       }
       flush.flushBuffer();
       return new RowArray(
-          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size())
-              .order(ByteOrder.nativeOrder())
-              .asIntBuffer(),
+          null,
+          new MappedWords(file, writtenByteCount),
+          writtenByteCount / Integer.BYTES,
           values.listElements(),
           valueBytes);
     }

@@ -57,10 +57,15 @@ public final class RowArrays {
     return snapshot.getMetadata().getTables(tableIndex).getRowCount();
   }
 
-  /** Starts the build of an array that is missing, and returns null then. */
+  /** Starts the build of an array that is missing or damaged, and returns null then. */
   public @Nullable RowArray findArray(RowArray.Key key) {
     isUsed = true;
-    RowArray array = Shared.CACHE.getIfPresent(new CacheKey(this, key));
+    CacheKey cacheKey = new CacheKey(this, key);
+    RowArray array = Shared.CACHE.getIfPresent(cacheKey);
+    if (array != null && array.isDamaged()) {
+      Shared.CACHE.invalidate(cacheKey);
+      array = null;
+    }
     if (array == null) {
       startBuild(key);
     }

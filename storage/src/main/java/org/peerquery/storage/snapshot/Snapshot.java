@@ -86,6 +86,8 @@ public final class Snapshot implements SubqueryEvaluator {
   /** Whether the summary and the word indexes may be used, which needs a verification too. */
   private volatile boolean hasIntactSearchIndexes;
 
+  private final boolean hasUnreliableWordIndex;
+
   /** The latest verification of a file without page checksums. Guarded by {@code this}. */
   private @Nullable CompletableFuture<Boolean> contentVerification;
 
@@ -131,6 +133,9 @@ public final class Snapshot implements SubqueryEvaluator {
       for (int index = 0; index < layout.tables().size(); index++) {
         addIncompleteColumns(connection, index);
       }
+      hasUnreliableWordIndex =
+          metadata.getFileRevision() < StoreSchema.CHECKED_DELETION_REVISION
+              && WordIndex.hasDeletedInPlace(connection, layout);
     }
   }
 
@@ -296,7 +301,15 @@ public final class Snapshot implements SubqueryEvaluator {
 
   /** Returns whether a publish of the same rows builds the file again. */
   public boolean isOutdated() {
-    return !canBeBase() || !hasCurrentTokenizer() || mayLackValues();
+    return !canBeBase() || !hasCurrentTokenizer() || mayLackValues() || hasUnreliableWordIndex;
+  }
+
+  /**
+   * Returns whether an earlier release has deleted from a word index without the check of {@link
+   * DoclistIndexes}. Searches then scan.
+   */
+  boolean hasUnreliableWordIndex() {
+    return hasUnreliableWordIndex;
   }
 
   /** Returns whether some subqueries fail, since the export may have lost records or periods. */
@@ -587,7 +600,7 @@ public final class Snapshot implements SubqueryEvaluator {
       PeerConfig config =
           PeerConfig.ofDatabase(file, new PeerConfig.Database(file.toString(), null, null, null));
       SnapshotProto.SnapshotMetadata usable =
-          hasIntactSearchIndexes ? metadata : metadata.toBuilder().clearTokenizerVersion().build();
+          hasIntactSearchIndexes && !hasUnreliableWordIndex ? metadata : metadata.toBuilder().clearTokenizerVersion().build();
       evaluator =
           DatabaseEvaluator.forImmutableData(
               Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, usable)),

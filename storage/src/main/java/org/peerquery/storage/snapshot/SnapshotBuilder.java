@@ -57,7 +57,7 @@ final class SnapshotBuilder {
   /** Returns whether {@link #buildOverlay} can be used, and probably writes less than a copy. */
   boolean prefersOverlay(long diffByteCount) throws SQLException {
     return base != null
-        && base.getMetadata().getFileRevision() >= StoreSchema.FILE_REVISION
+        && base.getMetadata().getFileRevision() >= StoreSchema.SCRUBBED_REVISION
         && countChanges() * MIN_PAGES_PER_CHANGE <= PageChecksums.countPages(base.getByteCount())
         && diffByteCount * MIN_PAGES_PER_CHANGE <= base.getByteCount()
         && prefersUpdate(base);

@@ -53,6 +53,11 @@ public final class SnapshotStore implements AutoCloseable {
   /** Guarded by {@code this}. */
   private final OverlayMerger merger = new OverlayMerger(this);
 
+  private final WordIndexRebuilder rebuilder = new WordIndexRebuilder(this);
+
+  /** Guarded by {@code this}. */
+  private boolean isClosed;
+
   /** Whether a build reads a base file, which no merge may then change. Guarded by {@code this}. */
   private boolean isBuildingOverlay;
 
@@ -72,6 +77,13 @@ public final class SnapshotStore implements AutoCloseable {
       }
     }
     deleteUnusedBaseFiles();
+    scheduleRebuilds();
+  }
+
+  private synchronized void scheduleRebuilds() {
+    snapshots.values().stream()
+        .filter(Snapshot::hasUnreliableWordIndex)
+        .forEach(rebuilder::scheduleRebuild);
   }
 
   /** Lists the files that a store has created in {@code directory}, which need not exist. */
@@ -291,6 +303,20 @@ public final class SnapshotStore implements AutoCloseable {
     return isBuildingOverlay || merger.mergeOverlays();
   }
 
+  /** Makes {@code rebuiltFile} the file of {@code snapshot}, unless this store has dropped that. */
+  synchronized void replaceFile(Snapshot snapshot, Path rebuiltFile)
+      throws IOException, SQLException {
+    if (!isClosed && snapshot.equals(findSnapshot(snapshot.getId()))) {
+      rebuilder.cancelRebuild(snapshot, /* interruptsAttempt= */ false);
+      addSnapshot(rebuiltFile, snapshot.getId());
+    }
+  }
+
+  private void closeSnapshot(Snapshot snapshot) {
+    rebuilder.cancelRebuild(snapshot, /* interruptsAttempt= */ true);
+    snapshot.closeEvaluator();
+  }
+
   /** Replaces an outdated or damaged file of the same {@code snapshotId}. */
   private synchronized Snapshot addSnapshot(Path builtFile, long snapshotId)
       throws IOException, SQLException {
@@ -300,7 +326,10 @@ public final class SnapshotStore implements AutoCloseable {
     snapshot.markVerified();
     Snapshot replaced = snapshots.put(snapshotId, snapshot);
     if (replaced != null) {
-      replaced.closeEvaluator();
+      closeSnapshot(replaced);
+    }
+    // The link of a running build has no snapshot yet.
+    if (!isBuildingOverlay) {
       deleteUnusedBaseFiles();
     }
     return snapshot;
@@ -310,7 +339,7 @@ public final class SnapshotStore implements AutoCloseable {
   public synchronized void deleteSnapshot(long snapshotId) throws IOException {
     Snapshot snapshot = snapshots.get(snapshotId);
     if (snapshot != null) {
-      snapshot.closeEvaluator();
+      closeSnapshot(snapshot);
     }
     Files.deleteIfExists(resolveFile(snapshotId, DIFF_SUFFIX));
     Path file = resolveFile(snapshotId, SNAPSHOT_SUFFIX);
@@ -324,7 +353,10 @@ public final class SnapshotStore implements AutoCloseable {
 
   @Override
   public void close() {
-    snapshots.values().forEach(Snapshot::closeEvaluator);
+    synchronized (this) {
+      isClosed = true;
+    }
+    snapshots.values().forEach(this::closeSnapshot);
   }
 
   Path getDirectory() {

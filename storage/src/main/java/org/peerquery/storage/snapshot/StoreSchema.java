@@ -28,7 +28,10 @@ final class StoreSchema {
   static final int FORMAT_VERSION = 1;
 
   /** See {@code SnapshotMetadata.file_revision}. */
-  static final int FILE_REVISION = 2;
+  static final int FILE_REVISION = 3;
+
+  static final int SCRUBBED_REVISION = 2;
+  static final int CHECKED_DELETION_REVISION = 3;
 
   /** The index of a long text column holds this many bytes of each value. */
   static final int INDEXED_PREFIX_BYTES = 48;

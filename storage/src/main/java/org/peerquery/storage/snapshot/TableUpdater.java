@@ -22,7 +22,7 @@ import org.peerquery.storage.connector.sqlite.SqliteStatement;
  * written. Any such pairing gives the same rows. Used once.
  */
 final class TableUpdater {
-  /** FTS5 writes a segment whenever the row id descends, so changes are sorted in batches. */
+  /** Changes are sorted in batches, so that each page and block of hashes is written once. */
   private static final int BATCH_BYTES = 4 << 20;
 
   private static final int CELL_OVERHEAD_BYTES = 32;

@@ -2,6 +2,7 @@ package org.peerquery.storage.snapshot;
 
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Layout;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.sqlite.SqliteStatement;
 
@@ -37,6 +39,9 @@ final class WordIndex {
   private final byte[][] columnTags;
   private final String selectSql;
   private final WordDocument document = new WordDocument();
+
+  /** The rows from which the running update deletes a word. */
+  private final BitSet reducedRowIds = new BitSet();
 
   /** {@code textColumns} must not be empty. */
   WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
@@ -68,6 +73,20 @@ final class WordIndex {
   /** Returns one character that FTS5's {@code ascii} tokenizer keeps as it is. */
   static String formatColumnTag(int column) {
     return Character.toString(column < 26 ? 'a' + column : 0x100 + column);
+  }
+
+  /** FTS5 raises its format version to 5 at the first {@code secure-delete}. */
+  static boolean hasDeletedInPlace(StoreConnection connection, Layout layout) throws SQLException {
+    for (int index = 0; index < layout.tables().size(); index++) {
+      if (!StoreSchema.listTextColumns(StoreSchema.listTypes(layout, index)).isEmpty()
+          && connection.queryNumber(
+                  "SELECT v >= 5 FROM %s_config WHERE k = 'version'"
+                      .formatted(formatPostingsName(index)))
+              != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Creates the empty tables, which a {@link TableLoader} fills. */
@@ -142,7 +161,7 @@ final class WordIndex {
   }
 
   /**
-   * Writes the words in which two versions of a row differ. Each has the cells of {@link
+   * Collects the words in which two versions of a row differ. Each has the cells of {@link
    * StoredRows}, or is null if the row is absent. Needs {@link #finishUpdate}.
    */
   void updateRow(
@@ -155,19 +174,40 @@ final class WordIndex {
     }
     // FTS5 counts rows and words, and refuses to delete more than were inserted.
     if (!oldWords.isEmpty()) {
-      writeWords(rowId, oldWords, newWords, formatDeleteSql(), "temp.deleted_words");
+      collectWords(rowId, oldWords, newWords, "temp.deleted_postings", "temp.deleted_words");
+    }
+    if (!newWords.containsAll(oldWords)) {
+      reducedRowIds.set(Math.toIntExact(rowId));
     }
     if (!newWords.isEmpty()) {
-      writeWords(rowId, newWords, oldWords, formatInsertSql(), vocabulary);
+      collectWords(rowId, newWords, oldWords, "temp.inserted_postings", vocabulary);
     }
   }
 
   void beginUpdate() throws SQLException {
     connection.executeSql("CREATE TEMP TABLE deleted_words (word TEXT PRIMARY KEY) WITHOUT ROWID");
+    connection.executeSql("CREATE TEMP TABLE deleted_postings (id INTEGER PRIMARY KEY, words)");
+    connection.executeSql("CREATE TEMP TABLE inserted_postings (id INTEGER PRIMARY KEY, words)");
   }
 
-  /** Erases the words that only deleted rows had. */
+  /**
+   * Writes the collected postings, and erases the words that only deleted rows had. Deletions come
+   * first, since insertions can create doclist indexes that the check has not seen. If they cannot
+   * be made in place, they are written as delete markers, and a merge of all segments applies them.
+   */
   void finishUpdate() throws SQLException {
+    boolean deletesInPlace =
+        reducedRowIds.isEmpty()
+            || DoclistIndexes.survivesDeletion(connection, postings, reducedRowIds);
+    if (!deletesInPlace) {
+      setOption("secure-delete", 0);
+    }
+    writePostings("temp.deleted_postings", formatDeleteSql());
+    writePostings("temp.inserted_postings", formatInsertSql());
+    if (!deletesInPlace) {
+      setOption("secure-delete", 1);
+      rewriteSegments();
+    }
     connection.executeSql(
         """
         DELETE FROM %2$s WHERE word IN (SELECT word FROM temp.deleted_words
@@ -179,6 +219,18 @@ final class WordIndex {
     connection.executeSql("DROP TABLE temp.deleted_words");
   }
 
+  /** Drops {@code postingTable}. FTS5 writes a segment whenever the row id descends. */
+  private void writePostings(String postingTable, String postingsSql) throws SQLException {
+    try (Cursor rows =
+        connection.openCursor("SELECT id, words FROM " + postingTable + " ORDER BY id")) {
+      while (rows.advanceRow()) {
+        connection.executeUpdate(postingsSql, rows.readValue(0), rows.readValue(1));
+      }
+    }
+    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('flush')".formatted(postings));
+    connection.executeSql("DROP TABLE " + postingTable);
+  }
+
   /**
    * FTS5's {@code secure-delete} leaves the separator keys of a segment, each a prefix of the word
    * that began a leaf page. This replaces a key that begins no remaining word by the next word,
@@ -188,7 +240,6 @@ final class WordIndex {
    * 0}.
    */
   private boolean replaceSeparators() throws SQLException {
-    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('flush')".formatted(postings));
     connection.executeSql(
         """
         CREATE TEMP TABLE separators AS
@@ -241,14 +292,12 @@ final class WordIndex {
         "INSERT INTO %1$s (%1$s, rank) VALUES ('%2$s', %3$d)".formatted(postings, name, value));
   }
 
-  /**
-   * Runs {@code postingsSql} for the {@code words} that are not kept, and lists them in a table.
-   */
-  private void writeWords(
-      long rowId, Set<String> words, Set<String> keptWords, String postingsSql, String wordTable)
+  /** Adds the {@code words} that are not kept to both tables. */
+  private void collectWords(
+      long rowId, Set<String> words, Set<String> keptWords, String postingTable, String wordTable)
       throws SQLException {
     List<String> changedWords = words.stream().filter(word -> !keptWords.contains(word)).toList();
-    connection.executeUpdate(postingsSql, rowId, String.join(" ", changedWords));
+    connection.executeUpdate("INSERT INTO " + postingTable + " VALUES (?, ?)", rowId, String.join(" ", changedWords));
     for (String word : changedWords) {
       connection.executeUpdate("INSERT OR IGNORE INTO " + wordTable + " VALUES (?)", word);
     }

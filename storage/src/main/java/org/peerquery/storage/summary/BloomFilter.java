@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -230,7 +232,11 @@ final class BloomFilter implements SummaryFilter {
   }
 
   private boolean mayContain(long mixed) {
-    return (selectBits(mixed) & ~words.getWord((int) mixed & (words.getWordCount() - 1))) == 0;
+    try {
+      return (selectBits(mixed) & ~words.getWord((int) mixed & (words.getWordCount() - 1))) == 0;
+    } catch (DamagedFileException _) {
+      return true;
+    }
   }
 
   static long mixHash(long hash) {

@@ -291,17 +291,31 @@ public final class DataSummary {
   @Nullable BloomFilter findFilter(long key) {
     for (int index = 0; index < keys.length; index++) {
       if (keys[index] == key) {
-        return filters[index];
+        return markUsed(filters[index]);
       }
     }
     return markUsed(requested.filtersByColumn.get(key));
   }
 
+  /** A damaged filter counts as missing, so that it is requested again. */
   private static <T extends SummaryFilter> @Nullable T markUsed(@Nullable T filter) {
-    if (filter != null) {
-      filter.getWords().markUsed();
+    if (filter == null || filter.getWords().isDamaged()) {
+      return null;
     }
+    filter.getWords().markUsed();
     return filter;
+  }
+
+  /** Lists the requested filters in whose files a read has failed. */
+  public Set<FilterDefinition> listDamagedFilters() {
+    Set<FilterDefinition> damaged = new HashSet<>();
+    requested.filters.forEach(
+        (definition, filter) -> {
+          if (filter.getWords().isDamaged()) {
+            damaged.add(definition);
+          }
+        });
+    return damaged;
   }
 
   /** Lists the requested filters in files that no test has used since the previous call. */

@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -79,7 +81,7 @@ final class DateBounds {
   }
 
   /**
-   * Returns null if {@code list} is malformed or a conversion exceeds a limit.
+   * Returns null if {@code list} is malformed or damaged, or if a conversion exceeds a limit.
    *
    * @param readsPeriods whether a search may require an overlap with a period
    */
@@ -103,7 +105,7 @@ final class DateBounds {
       accumulateGroups(bounds.ascending, least);
       accumulateGroups(bounds.descending, greatest);
       return bounds;
-    } catch (PeerQueryException | IndexOutOfBoundsException | IllegalArgumentException _) {
+    } catch (PeerQueryException | DamagedFileException | IndexOutOfBoundsException | IllegalArgumentException _) {
       return null;
     }
   }

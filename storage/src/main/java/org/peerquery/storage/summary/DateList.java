@@ -156,6 +156,6 @@ final class DateList implements SummaryFilter {
 
   Row readTuple(int offset) {
     return PackedValues.unpackRow(
-        ByteString.copyFrom(words.getBytes().limit(getNextOffset(offset)).position(offset + 1)));
+        ByteString.copyFrom(words.getBytes(offset + 1, getNextOffset(offset) - offset - 1)));
   }
 }

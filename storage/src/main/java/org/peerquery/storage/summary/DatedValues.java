@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 
@@ -115,6 +117,14 @@ final class DatedValues implements SummaryFilter {
 
   /** Returns {@link DateSpan#EMPTY} if the entry with {@code mixedHash} is absent. */
   int findSpan(long mixedHash) {
+    try {
+      return readSpan(mixedHash);
+    } catch (DamagedFileException _) {
+      return DateSpan.ALL;
+    }
+  }
+
+  private int readSpan(long mixedHash) {
     long key = mixedHash >>> Integer.SIZE;
     int wordCount = words.getWordCount();
     for (int slot = findHomeSlot(key, Integer.highestOneBit(wordCount)); slot < wordCount; slot++) {

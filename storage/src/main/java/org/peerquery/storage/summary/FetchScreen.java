@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntBiFunction;
@@ -72,8 +74,12 @@ public final class FetchScreen {
       if (bounds == null || missingDateFilters.size() > missingCount) {
         isKnown = false;
       } else {
-        Object bound = bounds.findBound(span, values, isDescending);
-        first = RowOrder.compareCells(bound, first, isDescending) < 0 ? bound : first;
+        try {
+          Object bound = bounds.findBound(span, values, isDescending);
+          first = RowOrder.compareCells(bound, first, isDescending) < 0 ? bound : first;
+        } catch (DamagedFileException _) {
+          isKnown = false;
+        }
       }
     }
     if (!isKnown) {

@@ -1,6 +1,9 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -77,6 +80,7 @@ public final class FilterDirectory {
         SummaryProto.FilterFileTrailer.newBuilder()
             .setMember(member)
             .setDefinition(definition.encoding())
+            .setWordCount(wordCount)
             .build()
             .toByteArray();
     Files.createDirectories(directory);
@@ -169,16 +173,19 @@ public final class FilterDirectory {
   /** Returns false if {@code file} is incomplete, or if another has the same filter. */
   private static boolean loadFile(
       Path file, Map<String, Map<FilterDefinition, FilterWords>> loaded) {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer bytes = FilterWords.mapFile(channel, channel.size());
+    try (FileChannel channel = FileChannel.open(file);
+ Arena arena = Arena.ofConfined()) {
+      ByteBuffer bytes =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
       int trailerEnd = bytes.limit() - Integer.BYTES;
       int trailerStart = trailerEnd - bytes.getInt(trailerEnd);
       var trailer =
           SummaryProto.FilterFileTrailer.parseFrom(
               bytes.slice(trailerStart, trailerEnd - trailerStart));
       FilterDefinition definition = FilterDefinition.decodeDefinition(trailer.getDefinition());
-      FilterWords words = new FilterWords(bytes.slice(0, trailerStart), file, null);
+      FilterWords words = new FilterWords(channel, trailer.getWordCount(), file, null);
       return !trailer.getMember().isEmpty()
+          && trailerStart == MappedWords.countFileBytes(words.getByteCount())
           && loaded
                   .computeIfAbsent(trailer.getMember(), _ -> new HashMap<>())
                   .putIfAbsent(definition, words)

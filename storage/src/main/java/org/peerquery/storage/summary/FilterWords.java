@@ -1,5 +1,8 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -10,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.connector.sqlite.CLibrary;
 import org.peerquery.wire.Messages;
 
-/** The immutable big-endian 64-bit words of one filter, on the heap or in a mapped file. */
+/**
+ * The immutable big-endian 64-bit words of one filter, on the heap or in a mapped file. A read of a
+ * damaged part of the file throws {@link DamagedFileException}.
+ */
 public final class FilterWords {
   /** The unit of a {@link SummaryTransfer}. It is part of the protocol, as its hash is. */
   static final int BLOCK_WORDS = 256;
@@ -20,7 +26,10 @@ public final class FilterWords {
   /** 64 MiB. */
   static final int MAX_WORD_COUNT = 1 << 23;
 
-  private final ByteBuffer bytes;
+  /** Either this or {@link #mapping} is null. */
+  private final @Nullable ByteBuffer bytes;
+
+  private final @Nullable MappedWords mapping;
   private final int wordCount;
   private final @Nullable Path file;
   private volatile long @Nullable [] blockHashes;
@@ -28,25 +37,28 @@ public final class FilterWords {
   /** Unsynchronized, since a lost update only evicts a file earlier or later. */
   private boolean isUsed = true;
 
-  /** Takes ownership of {@code bytes}. {@code file} is null unless they map one that has a name. */
-  FilterWords(ByteBuffer bytes, @Nullable Path file, long @Nullable [] blockHashes) {
+  /** Takes ownership of {@code bytes}. */
+  FilterWords(ByteBuffer bytes, long @Nullable [] blockHashes) {
     this.bytes = bytes;
+    this.mapping = null;
     this.wordCount = checkWordCount(bytes.limit() / Long.BYTES);
-    this.file = file;
+    this.file = null;
     this.blockHashes = blockHashes;
   }
 
   FilterWords(ByteBuffer bytes) {
-    this(bytes, null, null);
+    this(bytes, null);
   }
 
-  /** Maps the first {@code byteCount} bytes of a file for lookups of single words. */
-  static MappedByteBuffer mapFile(FileChannel channel, long byteCount) throws IOException {
-    MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount);
-    if (System.getProperty("os.name", "").equals("Linux")) {
-      CLibrary.disableReadahead(mapping);
-    }
-    return mapping;
+  /** Maps the words at the start of {@code channel}. {@code file} is null if that has no name. */
+  FilterWords(
+      FileChannel channel, int wordCount, @Nullable Path file, long @Nullable [] blockHashes)
+      throws IOException {
+    this.bytes = null;
+    this.wordCount = checkWordCount(wordCount);
+    this.mapping = new MappedWords(channel, wordCount * Long.BYTES).disableReadahead();
+    this.file = file;
+    this.blockHashes = blockHashes;
   }
 
   static int checkWordCount(int wordCount) {
@@ -70,11 +82,17 @@ public final class FilterWords {
   }
 
   long getWord(int index) {
-    return bytes.getLong(index * Long.BYTES);
+    return bytes != null
+        ? bytes.getLong(index * Long.BYTES)
+        : Objects.requireNonNull(mapping).getWord(index);
+  }
+
+  boolean isDamaged() {
+    return mapping != null && mapping.isDamaged();
   }
 
   byte getByte(int offset) {
-    return bytes.get(offset);
+    return (byte) (getWord(offset / Long.BYTES) >>> Byte.SIZE * (Long.BYTES - 1 - offset % Long.BYTES));
   }
 
   int getWordCount() {
@@ -86,32 +104,51 @@ public final class FilterWords {
   }
 
   int getHeapByteCount() {
-    return bytes.isDirect() ? 0 : getByteCount();
+    return bytes == null ? 0 : getByteCount();
   }
 
   @Nullable Path findFile() {
     return file;
   }
 
-  /** Returns a view of all bytes, with its own position. */
+  /** Returns all bytes, with their own position. */
   ByteBuffer getBytes() {
-    return bytes.slice(0, getByteCount());
+    return getBytes(0, getByteCount());
+  }
+
+  ByteBuffer getBytes(int offset, int byteCount) {
+    if (bytes != null) {
+      return bytes.slice(offset, byteCount);
+    }
+    int skipCount = offset % Long.BYTES;
+    return Objects.requireNonNull(mapping)
+        .copyWords(offset / Long.BYTES, Math.ceilDiv(skipCount + byteCount, Long.BYTES))
+        .slice(skipCount, byteCount);
   }
 
   ByteBuffer getBlock(int blockIndex) {
     int offset = blockIndex * BLOCK_BYTES;
-    return bytes.slice(offset, Math.min(BLOCK_BYTES, getByteCount() - offset));
+    return getBytes(offset, Math.min(BLOCK_BYTES, getByteCount() - offset));
+  }
+
+  /** Returns null if the block is damaged. */
+  @Nullable ByteBuffer findIntactBlock(int blockIndex) {
+    try {
+      return getBlock(blockIndex);
+    } catch (DamagedFileException _) {
+      return null;
+    }
   }
 
   /** Returns an array not to be modified. The first call can read all words. */
   long[] getBlockHashes() {
     long[] hashes = blockHashes;
     if (hashes == null) {
-      if (file != null && bytes instanceof MappedByteBuffer mapping) {
-        mapping.load();
+      if (file != null && mapping != null) {
+        mapping.loadPages();
       }
       hashes = new long[Math.ceilDiv(wordCount, BLOCK_WORDS)];
-      Arrays.setAll(hashes, blockIndex -> hashBlock(getBlock(blockIndex)));
+      Arrays.setAll(hashes, blockIndex -> findIntactBlock(blockIndex) instanceof ByteBuffer block ? hashBlock(block) : 0);
       blockHashes = hashes;
     }
     return hashes;

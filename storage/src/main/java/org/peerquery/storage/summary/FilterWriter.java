@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -69,11 +71,10 @@ public abstract sealed class FilterWriter implements AutoCloseable {
 
     @Override
     FilterWords finishWords(long[] blockHashes) {
-      return new FilterWords(words, null, blockHashes);
+      return new FilterWords(words, blockHashes);
     }
   }
 
-  /** It writes through the channel, since a full disk would crash a write to a mapping. */
   private static final class MappedWriter extends FilterWriter {
     private final Path file;
     private final int byteCount;
@@ -100,20 +101,19 @@ public abstract sealed class FilterWriter implements AutoCloseable {
 
     @Override
     void writeBytes(int offset, ByteBuffer bytes) throws IOException {
-      ByteBuffer rest = bytes.slice();
-      while (rest.hasRemaining()) {
-        channel.write(rest, (long) offset + rest.position());
-      }
+      MappedWords.writeBytes(channel, offset, bytes);
     }
 
     @Override
     FilterWords finishWords(long[] blockHashes) throws IOException {
-      if (trailer != null) {
-        writeBytes(byteCount, trailer);
+      while (trailer != null && trailer.hasRemaining()) {
+        channel.write(trailer, MappedWords.countFileBytes(byteCount) + trailer.position());
       }
-      ByteBuffer mapping = FilterWords.mapFile(channel, byteCount);
+      FilterWords words =
+          new FilterWords(
+              channel, byteCount / Long.BYTES, trailer == null ? null : file, blockHashes);
       isFinished = true;
-      return new FilterWords(mapping, trailer == null ? null : file, blockHashes);
+      return words;
     }
 
     @Override

@@ -90,7 +90,7 @@ public final class SummaryTransfer implements AutoCloseable {
     unstartedFilters.addAll(outline.getRequestedFiltersList());
     if (base != null && base.hasHeaderOf(summary)) {
       // Another replica, or an earlier process, has built them.
-      base.getRequestedFilters().forEach(this::addRequestedFilter);
+      base.withoutFilters(base.listDamagedFilters()).getRequestedFilters().forEach(this::addRequestedFilter);
     }
   }
 
@@ -108,7 +108,7 @@ public final class SummaryTransfer implements AutoCloseable {
     return outline.build();
   }
 
-  /** Returns the bytes of {@code blocks}, or none if one of them has changed. */
+  /** Returns the bytes of {@code blocks}, or none if one of them has changed or is damaged. */
   public static byte[] readBlocks(DataSummary summary, List<Block> blocks) {
     checkIndex(blocks.size(), MAX_BLOCKS_PER_REQUEST + 1);
     List<SummaryFilter> requested = List.copyOf(summary.getRequestedFilters().values());
@@ -125,7 +125,11 @@ public final class SummaryTransfer implements AutoCloseable {
           || hashes[block.getIndex()] != block.getHash()) {
         return new byte[0];
       }
-      bytes.put(filter.getWords().getBlock(block.getIndex()));
+      ByteBuffer content = filter.getWords().findIntactBlock(block.getIndex());
+      if (content == null) {
+        return new byte[0];
+      }
+      bytes.put(content);
     }
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
@@ -230,6 +234,7 @@ public final class SummaryTransfer implements AutoCloseable {
     FilterWords baseWords = findBaseWords(outline.getKey(), definition);
     long[] baseHashes = baseWords == null ? new long[0] : baseWords.getBlockHashes();
     if (baseWords != null
+        && !baseWords.isDamaged()
         && baseWords.getWordCount() == wordCount
         && Arrays.equals(baseHashes, listHashes(outline))) {
       addFilter(outline, definition, baseWords);
@@ -250,8 +255,9 @@ public final class SummaryTransfer implements AutoCloseable {
       if (baseWords != null
           && index < baseHashes.length
           && baseHashes[index] == outline.getBlockHashes(index)
-          && baseWords.getBlock(index).remaining() == countBlockBytes(outline, index)) {
-        writeBlock(copy, index, baseWords.getBlock(index));
+          && baseWords.findIntactBlock(index) instanceof ByteBuffer block
+          && block.remaining() == countBlockBytes(outline, index)) {
+        writeBlock(copy, index, block);
       } else {
         missingBlocks.add(new MissingBlock(copy, index));
         copy.missingCount++;

@@ -1,11 +1,13 @@
 package org.peerquery.storage.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.storage.MappedFiles;
 
 class PostingsTest {
   @Test
@@ -23,6 +25,23 @@ class PostingsTest {
         assertThat(rowIds).isEqualTo(expected.subList(start, end));
       }
     }
+  }
+
+  @Test
+  void damagedSegmentFailsTheRead() throws Exception {
+    List<String> earlierMappings = MappedFiles.listDeletedMappings("peerquery-index");
+    Postings postings = new Postings(2000);
+    for (long rowId = 0; rowId <= 2000; rowId++) {
+      assertThat(postings.addRow(1, rowId)).isTrue();
+    }
+    postings.finishRows();
+    MappedFiles.zeroPages(
+        MappedFiles.listDeletedMappings("peerquery-index").stream()
+            .filter(line -> !earlierMappings.contains(line))
+            .toList());
+
+    assertThatThrownBy(() -> postings.visitRowIds(1, 0, 2001, _ -> {}))
+        .hasMessageContaining("checksum");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.peerquery.storage.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.storage.Subqueries.UNUSED;
 import static org.peerquery.storage.Subqueries.createAtom;
 
@@ -16,6 +17,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.storage.MappedFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +108,33 @@ class RowArraysTest {
     }
     if (anchorName.equals("letter")) {
       assertThat(savingCount).as("the results that need far fewer statements").isGreaterThan(10);
+    }
+  }
+
+  @Test
+  void damagedArrayFailsTheReadAndIsBuiltAgain() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (id INTEGER PRIMARY KEY);
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 70000)
+            INSERT INTO letter SELECT i FROM n
+            """,
+            "tables: all");
+    RowArray.Key key = new RowArray.Key(RowArray.Kind.PRESENCE, 0, 0);
+    try (SnapshotStore store = new SnapshotStore(directory.resolve("store"), counters)) {
+      RowArrays arrays = new RowArrays(store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED));
+      assertThat(arrays.findArray(key)).isNull();
+      RowArrays.awaitBuilds();
+      MappedFiles.zeroPages(MappedFiles.listDeletedMappings(directory.toString()));
+
+      assertThatThrownBy(() -> arrays.findArray(key).getCode(1500)).hasMessageContaining("checksum");
+      assertThat(arrays.findArray(key)).isNull();
+      RowArrays.awaitBuilds();
+      assertThat(IntStream.rangeClosed(0, 70_001).map(arrays.findArray(key)::getCode).sum())
+          .isEqualTo(70_000);
+      arrays.dropArrays();
     }
   }
 

@@ -15,6 +15,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.storage.MappedFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.record.FilterDefinition;
@@ -60,6 +64,28 @@ class FilterDirectoryTest {
       new FilterDirectory(directory).deleteMembers(member -> !member.equals("bonn"));
       assertThat(listFiles()).hasSize(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatIsDamagedInUseExcludesNoValueAndIsNotCopied(boolean hasNewState) throws IOException {
+    FilterDirectory files = new FilterDirectory(directory);
+    DataSummary copy = finishCopy(BEFORE, null, files);
+    BloomFilter original = BEFORE.findFilter(DataSummary.createKey(0, 0));
+    BloomFilter filter = copy.findFilter(DataSummary.createKey(0, 0));
+    MappedFiles.zeroPage(listFiles().getFirst());
+
+    if (!hasNewState) {
+      assertThat(
+              LongStream.range(0, 100_000)
+                  .mapToInt(BloomFilter::hashValue)
+                  .filter(hash -> original.mayContainAll(hash) && !filter.mayContainAll(hash)))
+          .isEmpty();
+      assertThat(copy.hasFilter(0, 0)).isFalse();
+    }
+    DataSummary source = hasNewState ? AFTER : BEFORE;
+    assertSameFilters(finishCopy(source, copy, files), source);
+    assertThat(listFiles()).hasSize(1);
   }
 
   @Test
