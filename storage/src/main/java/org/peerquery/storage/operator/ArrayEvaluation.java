@@ -1,8 +1,5 @@
 package org.peerquery.storage.operator;
 
-import org.slf4j.LoggerFactory;
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -13,8 +10,10 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.MergedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Records;
+import org.peerquery.storage.bulk.DamagedFileException;
 import org.peerquery.storage.snapshot.RowArray;
 import org.peerquery.storage.snapshot.RowArrays;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes over a count or a page of a large snapshot once its joins have read many rows, if the

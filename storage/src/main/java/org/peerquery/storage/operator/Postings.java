@@ -4,19 +4,17 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
-import java.util.function.IntToLongFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 
 /**
  * The row ids of each tuple of a {@link TupleIndex}, in sorted segments. All but the last segment
@@ -64,8 +62,8 @@ final class Postings {
   }
 
   /**
-   * Passes {@code visitor} the row ids of {@code tuple}, without the first {@code skipCount}. Throws
-   * {@link DamagedFileException} if a file is damaged.
+   * Passes {@code visitor} the row ids of {@code tuple}, without the first {@code skipCount}.
+   * Throws {@link DamagedFileException} if a file is damaged.
    */
   void visitRowIds(int tuple, int skipCount, int maxCount, LongConsumer visitor) {
     int position = -skipCount;

@@ -13,22 +13,22 @@ import org.peerquery.storage.connector.sqlite.SqliteStatement;
  * term. The format is that of https://sqlite.org/fts5.html#fts5_data_structures.
  */
 final class DoclistIndexes {
-  /** An indexed term ends on the last leaf that begins with a row id, up to the next term's. */
-  private static final String LAST_LEAVES_SQL =
-      """
-      SELECT (SELECT block FROM %1$s_data
-        WHERE id > (k.segid << 37) + (k.pgno >> 1)
-        AND id <= (k.segid << 37) + coalesce((SELECT pgno >> 1 FROM %1$s_idx
-          WHERE segid = k.segid AND term > k.term ORDER BY term LIMIT 1), (1 << 31) - 1)
-        AND substr(block, 1, 2) <> x'0000' ORDER BY id DESC LIMIT 1)
-      FROM %1$s_idx k WHERE pgno & 1""";
-
   private DoclistIndexes() {}
 
   /** Returns false if {@code rowIds} has all row ids of the last leaf of an indexed term. */
   static boolean survivesDeletion(StoreConnection connection, String postings, BitSet rowIds)
       throws SQLException {
-    try (SqliteStatement leaves = connection.openCursor(LAST_LEAVES_SQL.formatted(postings))) {
+    // An indexed term ends on the last leaf that begins with a row id, up to the next term's.
+    String sql =
+        """
+      SELECT (SELECT block FROM %1$s_data
+        WHERE id > (k.segid << 37) + (k.pgno >> 1)
+        AND id <= (k.segid << 37) + coalesce((SELECT pgno >> 1 FROM %1$s_idx
+          WHERE segid = k.segid AND term > k.term ORDER BY term LIMIT 1), (1 << 31) - 1)
+        AND substr(block, 1, 2) <> x'0000' ORDER BY id DESC LIMIT 1)
+      FROM %1$s_idx k WHERE pgno & 1"""
+            .formatted(postings);
+    try (SqliteStatement leaves = connection.openCursor(sql)) {
       while (leaves.advanceRow()) {
         if (!hasOtherRowId(ByteBuffer.wrap(Objects.requireNonNull(leaves.readBytes(0))), rowIds)) {
           return false;

@@ -1,11 +1,11 @@
 package org.peerquery.storage.snapshot;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
-import java.util.Objects;
 import java.nio.IntBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 
 /**
  * An integer for each row id of a snapshot's table, which is 0 for an absent row. Immutable.

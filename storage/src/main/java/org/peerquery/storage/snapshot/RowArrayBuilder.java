@@ -4,11 +4,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -20,6 +17,7 @@ import org.peerquery.model.DiskReserve;
 import org.peerquery.model.IndexedSet;
 import org.peerquery.model.Layout;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.bulk.MappedWords;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.operator.MemoryEstimates;
 

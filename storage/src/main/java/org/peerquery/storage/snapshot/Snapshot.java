@@ -600,7 +600,9 @@ public final class Snapshot implements SubqueryEvaluator {
       PeerConfig config =
           PeerConfig.ofDatabase(file, new PeerConfig.Database(file.toString(), null, null, null));
       SnapshotProto.SnapshotMetadata usable =
-          hasIntactSearchIndexes && !hasUnreliableWordIndex ? metadata : metadata.toBuilder().clearTokenizerVersion().build();
+          hasIntactSearchIndexes && !hasUnreliableWordIndex
+              ? metadata
+              : metadata.toBuilder().clearTokenizerVersion().build();
       evaluator =
           DatabaseEvaluator.forImmutableData(
               Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, usable)),

@@ -297,7 +297,8 @@ final class WordIndex {
       long rowId, Set<String> words, Set<String> keptWords, String postingTable, String wordTable)
       throws SQLException {
     List<String> changedWords = words.stream().filter(word -> !keptWords.contains(word)).toList();
-    connection.executeUpdate("INSERT INTO " + postingTable + " VALUES (?, ?)", rowId, String.join(" ", changedWords));
+    connection.executeUpdate(
+        "INSERT INTO " + postingTable + " VALUES (?, ?)", rowId, String.join(" ", changedWords));
     for (String word : changedWords) {
       connection.executeUpdate("INSERT OR IGNORE INTO " + wordTable + " VALUES (?)", word);
     }

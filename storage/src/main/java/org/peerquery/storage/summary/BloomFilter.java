@@ -1,7 +1,5 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Values;
+import org.peerquery.storage.bulk.DamagedFileException;
 import org.peerquery.wire.Messages;
 
 /**

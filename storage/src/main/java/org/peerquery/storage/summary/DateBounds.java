@@ -1,7 +1,5 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -13,6 +11,7 @@ import org.peerquery.logic.Terms;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.bulk.DamagedFileException;
 
 /**
  * Bounds the values that one conversion gives the tuples of a {@link DateList} in a range of its
@@ -105,7 +104,10 @@ final class DateBounds {
       accumulateGroups(bounds.ascending, least);
       accumulateGroups(bounds.descending, greatest);
       return bounds;
-    } catch (PeerQueryException | DamagedFileException | IndexOutOfBoundsException | IllegalArgumentException _) {
+    } catch (PeerQueryException
+        | DamagedFileException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException _) {
       return null;
     }
   }

@@ -1,9 +1,8 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import org.peerquery.storage.bulk.DamagedFileException;
 
 /**
  * The entries of a {@link BloomFilter}, each with the {@link DateSpan} of the records that have it.

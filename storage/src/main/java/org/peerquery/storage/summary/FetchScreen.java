@@ -1,7 +1,5 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntBiFunction;
@@ -16,6 +14,7 @@ import org.peerquery.record.FilterDefinition;
 import org.peerquery.record.RecordColumns;
 import org.peerquery.record.RecordFetch;
 import org.peerquery.record.RecordPlan;
+import org.peerquery.storage.bulk.DamagedFileException;
 
 /**
  * Tests one record fetch against the requested filters of its snapshot, and names those that it

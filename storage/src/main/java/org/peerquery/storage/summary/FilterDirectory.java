@@ -1,7 +1,5 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,6 +24,7 @@ import org.peerquery.model.DiskReserve;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.record.FilterDefinition;
+import org.peerquery.storage.bulk.MappedWords;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -174,7 +173,7 @@ public final class FilterDirectory {
   private static boolean loadFile(
       Path file, Map<String, Map<FilterDefinition, FilterWords>> loaded) {
     try (FileChannel channel = FileChannel.open(file);
- Arena arena = Arena.ofConfined()) {
+        Arena arena = Arena.ofConfined()) {
       ByteBuffer bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
       int trailerEnd = bytes.limit() - Integer.BYTES;

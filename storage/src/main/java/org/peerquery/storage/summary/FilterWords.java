@@ -1,16 +1,13 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.storage.connector.sqlite.CLibrary;
+import org.peerquery.storage.bulk.DamagedFileException;
+import org.peerquery.storage.bulk.MappedWords;
 import org.peerquery.wire.Messages;
 
 /**
@@ -92,7 +89,8 @@ public final class FilterWords {
   }
 
   byte getByte(int offset) {
-    return (byte) (getWord(offset / Long.BYTES) >>> Byte.SIZE * (Long.BYTES - 1 - offset % Long.BYTES));
+    int shift = Byte.SIZE * (Long.BYTES - 1 - offset % Long.BYTES);
+    return (byte) (getWord(offset / Long.BYTES) >>> shift);
   }
 
   int getWordCount() {
@@ -148,7 +146,10 @@ public final class FilterWords {
         mapping.loadPages();
       }
       hashes = new long[Math.ceilDiv(wordCount, BLOCK_WORDS)];
-      Arrays.setAll(hashes, blockIndex -> findIntactBlock(blockIndex) instanceof ByteBuffer block ? hashBlock(block) : 0);
+      for (int index = 0; index < hashes.length; index++) {
+        ByteBuffer block = findIntactBlock(index);
+        hashes[index] = block == null ? 0 : hashBlock(block);
+      }
       blockHashes = hashes;
     }
     return hashes;

@@ -1,7 +1,5 @@
 package org.peerquery.storage.summary;
 
-import org.peerquery.storage.bulk.DamagedFileException;
-import org.peerquery.storage.bulk.MappedWords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,6 +10,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.bulk.MappedWords;
 
 /** Receives the blocks of one filter in any order. Used once, by one thread at a time. */
 public abstract sealed class FilterWriter implements AutoCloseable {

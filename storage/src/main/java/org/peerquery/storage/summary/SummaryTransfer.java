@@ -90,7 +90,9 @@ public final class SummaryTransfer implements AutoCloseable {
     unstartedFilters.addAll(outline.getRequestedFiltersList());
     if (base != null && base.hasHeaderOf(summary)) {
       // Another replica, or an earlier process, has built them.
-      base.withoutFilters(base.listDamagedFilters()).getRequestedFilters().forEach(this::addRequestedFilter);
+      base.withoutFilters(base.listDamagedFilters())
+          .getRequestedFilters()
+          .forEach(this::addRequestedFilter);
     }
   }
 
@@ -252,11 +254,13 @@ public final class SummaryTransfer implements AutoCloseable {
     }
     Copy copy = new Copy(outline, definition, writer);
     for (int index = 0; index < outline.getBlockHashesCount(); index++) {
-      if (baseWords != null
-          && index < baseHashes.length
-          && baseHashes[index] == outline.getBlockHashes(index)
-          && baseWords.findIntactBlock(index) instanceof ByteBuffer block
-          && block.remaining() == countBlockBytes(outline, index)) {
+      ByteBuffer block =
+          baseWords != null
+                  && index < baseHashes.length
+                  && baseHashes[index] == outline.getBlockHashes(index)
+              ? baseWords.findIntactBlock(index)
+              : null;
+      if (block != null && block.remaining() == countBlockBytes(outline, index)) {
         writeBlock(copy, index, block);
       } else {
         missingBlocks.add(new MissingBlock(copy, index));

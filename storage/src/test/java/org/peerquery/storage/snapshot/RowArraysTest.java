@@ -16,10 +16,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.peerquery.storage.MappedFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +42,7 @@ import org.peerquery.model.Records;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.storage.MappedFiles;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
@@ -124,12 +124,14 @@ class RowArraysTest {
             "tables: all");
     RowArray.Key key = new RowArray.Key(RowArray.Kind.PRESENCE, 0, 0);
     try (SnapshotStore store = new SnapshotStore(directory.resolve("store"), counters)) {
-      RowArrays arrays = new RowArrays(store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED));
+      RowArrays arrays =
+          new RowArrays(store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED));
       assertThat(arrays.findArray(key)).isNull();
       RowArrays.awaitBuilds();
       MappedFiles.zeroPages(MappedFiles.listDeletedMappings(directory.toString()));
 
-      assertThatThrownBy(() -> arrays.findArray(key).getCode(1500)).hasMessageContaining("checksum");
+      assertThatThrownBy(() -> arrays.findArray(key).getCode(1500))
+          .hasMessageContaining("checksum");
       assertThat(arrays.findArray(key)).isNull();
       RowArrays.awaitBuilds();
       assertThat(IntStream.rangeClosed(0, 70_001).map(arrays.findArray(key)::getCode).sum())

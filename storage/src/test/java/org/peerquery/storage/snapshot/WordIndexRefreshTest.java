@@ -11,11 +11,11 @@ import java.sql.PreparedStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,8 +74,10 @@ class WordIndexRefreshTest {
         store.deleteSnapshot(base.getId());
         checkIndex(snapshot);
       }
-      assertThat(Files.readString(snapshot.getFile(), StandardCharsets.ISO_8859_1).contains("breif"))
-          .as("the file has the withdrawn word").isFalse();
+      assertThat(
+              Files.readString(snapshot.getFile(), StandardCharsets.ISO_8859_1).contains("breif"))
+          .as("the file has the withdrawn word")
+          .isFalse();
     }
   }
 
@@ -100,7 +102,7 @@ class WordIndexRefreshTest {
     PageChecksums.writeTrailer(copy, exported.getId());
     Files.write(exported.getFile(), Files.readAllBytes(copy));
     CountDownLatch rebuildStart = new CountDownLatch(1);
-    WordIndexRebuilder.EXECUTOR.submit(() -> rebuildStart.await(1, TimeUnit.MINUTES));
+    var _ = WordIndexRebuilder.EXECUTOR.submit(() -> rebuildStart.await(1, TimeUnit.MINUTES));
 
     try (SnapshotStore store = openStore()) {
       Snapshot old = store.findSnapshot(exported.getId());
@@ -121,7 +123,8 @@ class WordIndexRefreshTest {
             snapshot,
             Subqueries.createTask(
                 snapshot.getLayout(),
-                Subqueries.selectDomain(1, Domain.ofPattern(new LikePattern("%" + pattern, false, false))),
+                Subqueries.selectDomain(
+                    1, Domain.ofPattern(new LikePattern("%" + pattern, false, false))),
                 Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1))));
   }
 
@@ -190,7 +193,8 @@ class WordIndexRefreshTest {
   /** A null title deletes its row. */
   private void writeTitles(Map<Long, String> changes) throws Exception {
     try (Connection connection = SqliteFixture.openWriter(directory);
-        PreparedStatement replace = connection.prepareStatement("REPLACE INTO item VALUES (?, ?)")) {
+        PreparedStatement replace =
+            connection.prepareStatement("REPLACE INTO item VALUES (?, ?)")) {
       Jdbc.executeSql(connection, "BEGIN");
       for (Map.Entry<Long, String> change : changes.entrySet()) {
         replace.setLong(1, change.getKey());

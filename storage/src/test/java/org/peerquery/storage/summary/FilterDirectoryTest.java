@@ -14,14 +14,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.peerquery.storage.MappedFiles;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.record.FilterDefinition;
+import org.peerquery.storage.MappedFiles;
 
 /** Each transfer uses a new {@link FilterDirectory}, as a restarted coordinator does. */
 class FilterDirectoryTest {
