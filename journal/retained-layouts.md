@@ -47,3 +47,7 @@ It now parses it once, and the slowest answers took 0.7 s. The load had fallen t
 
 `RetainedLayoutTest` renames and repairs at random in six members, and compares each asker's rows with the first version's and with the reference evaluator. 60 seeds passed.
 It found the remaining gap: if both ends of a mapping have changed and it is repaired, no text fits one old and one new layout. Continuing in the neighbour's old layout would need the history of the neighbour's neighbours, and was not built.
+
+## Later
+
+Binding a current text to an earlier layout gave wrong rows, and "Earlier texts" ignored edits. Both were [replaced](bugs/earlier-layout-gets-later-text.md), which also closed that gap.

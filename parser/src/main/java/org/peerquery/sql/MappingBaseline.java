@@ -59,7 +59,9 @@ final class MappingBaseline {
             baseline, IntStream.range(0, baseline.mapping().rules().size()).boxed().toList());
   }
 
-  /** Describes how the outputs or conditions of {@code rule} have changed, or returns null. */
+  /**
+   * Describes how the outputs, conditions or codes of {@code rule} have changed, or returns null.
+   */
   @Nullable String findRuleChange(BoundMapping current, Rule rule, int ruleIndex) {
     Rule original = baseline.mapping().rules().get(ruleIndex);
     Table table = current.getTargetTable(rule);
@@ -79,7 +81,7 @@ final class MappingBaseline {
                 .equals(originalCondition)
             && listComparisonKinds(current, rule, condition)
                 .equals(listComparisonKinds(baseline, original, originalCondition))
-        ? null
+        ? CodeLiterals.findChangedRow(baseline, original, current)
         : "a condition would compare values of another type or scope";
   }
 

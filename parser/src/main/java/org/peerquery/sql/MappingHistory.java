@@ -21,7 +21,8 @@ public interface MappingHistory {
 
   /**
    * Returns {@code mapping} at {@code version}, which is the intact version of a mapping with a
-   * common end. Returns null if it was broken then, or has been deleted or suspended since.
+   * common end. If it was broken then, the text has the layouts of its own intact version. Returns
+   * null if it was out of force then, or has been deleted or suspended since.
    */
   @Nullable Text findText(String mapping, long version);
 }

@@ -33,7 +33,11 @@ import org.peerquery.sql.MappingParser.Endpoints;
  * mappings from it. The <i>outbound</i> link connects the other mappings into it with those from it
  * that the change broke. Two mappings that both fit thus meet only in the current layout. The
  * result is an ordinary graph, so the planner, the reference evaluator and the checks agree on it.
- * See journal/retained-layouts.md. Not thread-safe.
+ *
+ * <p>A link carries only rules that were in force with its layout. A mapping stays connected to it
+ * while its text differs from that of the link's version in nothing but renamed tables and columns.
+ * Any other text counts as broken at the link, so answers list the members behind. See
+ * journal/retained-layouts.md. Not thread-safe.
  */
 public final class RetainedLinks {
   /**
@@ -47,7 +51,8 @@ public final class RetainedLinks {
   private record Generation(String peer, Layout layout) {}
 
   /** A member with its current layout, or one of its links, which has a {@code tag}. */
-  private record Node(String peer, Layout layout, long version, String tag) {
+  private record Node(
+      String peer, Layout layout, Set<Integer> outdatedTables, long version, String tag) {
     boolean isLink() {
       return !tag.isEmpty();
     }
@@ -81,9 +86,7 @@ public final class RetainedLinks {
     private final SortedMap<String, Layout> layouts = new TreeMap<>();
     private final SortedMap<String, Mapping> mappings = new TreeMap<>();
     private final SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
-
-    /** The copies that have an earlier text than their mapping. */
-    private final Set<String> outdatedCopies = new HashSet<>();
+    private final Map<Generation, RetainedLayout> retainedLayouts = new HashMap<>();
 
     Expansion(MappingGraph graph, MappingHistory history) {
       this.graph = graph;
@@ -108,7 +111,6 @@ public final class RetainedLinks {
       layouts.putAll(graph.layouts());
       mappings.putAll(graph.mappings());
       endsByName.forEach(this::addCopies);
-      reportOutdatedCopies();
       Set<String> peersWithoutRows = new HashSet<>(graph.departedPeers());
       layouts.keySet().stream().filter(RetainedNames::isRetained).forEach(peersWithoutRows::add);
       return WithdrawnCodeRows.removeRows(
@@ -182,13 +184,24 @@ public final class RetainedLinks {
 
     private Node createLink(Generation generation, boolean isInbound) {
       long version = getLastVersion(generation);
+      RetainedLayout retained =
+          retainedLayouts.computeIfAbsent(
+              generation,
+              _ ->
+                  RetainedLayout.compareLayouts(
+                      generation.layout(), graph.getLayout(generation.peer())));
       return new Node(
-          generation.peer(), generation.layout(), version, version + (isInbound ? "in" : "out"));
+          generation.peer(),
+          retained.layout(),
+          retained.outdatedTables(),
+          version,
+          version + (isInbound ? "in" : "out"));
     }
 
     /** Lists the member and its links of one kind. */
     private List<Node> listNodes(String peer, Map<String, Generation> needed, boolean isInbound) {
-      List<Node> nodes = new ArrayList<>(List.of(new Node(peer, graph.getLayout(peer), 0, "")));
+      List<Node> nodes =
+          new ArrayList<>(List.of(new Node(peer, graph.getLayout(peer), Set.of(), 0, "")));
       for (Generation generation : generationsByPeer.getOrDefault(peer, List.of())) {
         if (needed.containsValue(generation)) {
           nodes.add(createLink(generation, isInbound));
@@ -230,7 +243,7 @@ public final class RetainedLinks {
       layouts.put(source.getName(), source.layout());
       layouts.put(target.getName(), target.layout());
       String copyName = RetainedNames.formatName(name, source.tag() + "_" + target.tag());
-      FittedMapping fitted = bindMapping(name, copyName, ends, source, target);
+      FittedMapping fitted = bindMapping(name, ends, source, target);
       Mapping mapping = fitted.mapping();
       if (mapping != null && mapping.networkScope() && source.isLink()) {
         // It starts a new path from the current layout, whose plan reports what is missing there.
@@ -259,27 +272,63 @@ public final class RetainedLinks {
               broken.targetTables());
     }
 
-    /** Prefers the current text to those from the last versions of the links' layouts. */
-    private FittedMapping bindMapping(
-        String name, String copyName, Endpoints ends, Node source, Node target) {
+    /**
+     * Binds the last intact text of {@code name}, unless it was not written for a link's layout.
+     */
+    private FittedMapping bindMapping(String name, Endpoints ends, Node source, Node target) {
       OptionalLong version = history.findIntactVersion(name);
       Text current = version.isPresent() ? history.findText(name, version.getAsLong()) : null;
       if (current == null) {
         return createBrokenMapping(name, ends, "its rules are not in force");
       }
-      FittedMapping fitted = bindText(current, ends, name, source.layout(), target.layout());
+      Layout targetLayout = translateLayout(target, current.target());
+      FittedMapping fitted =
+          bindText(current, ends, name, translateLayout(source, current.source()), targetLayout);
+      Mapping mapping = fitted.mapping();
+      if (mapping == null || (mapping.networkScope() && source.isLink())) {
+        return fitted;
+      }
       for (Node node : List.of(source, target)) {
-        Text earlier =
-            node.isLink() && !isIntact(fitted) ? history.findText(name, node.version()) : null;
-        if (earlier != null && !earlier.sql().equals(current.sql())) {
-          FittedMapping outdated = bindText(earlier, ends, name, source.layout(), target.layout());
-          if (isIntact(outdated)) {
-            outdatedCopies.add(copyName);
-            return outdated;
-          }
+        if (node.isLink() && !hasRulesOfLink(name, ends, current, node)) {
+          return breakRules(
+              fitted,
+              mapping,
+              targetLayout,
+              "its rules differ from those that were in force with the earlier layout of '%s'; repair the broken mappings from and to that peer"
+                  .formatted(node.peer()));
         }
       }
-      return fitted;
+      return mapping.rules().stream()
+              .flatMap(rule -> rule.select().from().stream())
+              .anyMatch(from -> source.outdatedTables().contains(from.tableIndex()))
+          ? breakRules(
+              fitted,
+              mapping,
+              targetLayout,
+              "'%s' has since changed the defaults, peer_scoped keys or code tables that it reads; repair the broken mappings from and to that peer"
+                  .formatted(source.peer()))
+          : fitted;
+    }
+
+    /**
+     * Returns whether {@code current} is the text of the version of {@code link} with new names.
+     */
+    private boolean hasRulesOfLink(String name, Endpoints ends, Text current, Node link) {
+      Text earlier = history.findText(name, link.version());
+      if (earlier == null) {
+        return false;
+      }
+      boolean isSource = link.peer().equals(ends.source());
+      Layout source = isSource ? link.layout() : earlier.source();
+      Layout target = isSource ? earlier.target() : link.layout();
+      return haveSameRules(
+          bindText(earlier, ends, name, source, target),
+          bindText(
+              current,
+              ends,
+              name,
+              LayoutRenames.applyRenames(source, current.source()),
+              LayoutRenames.applyRenames(target, current.target())));
     }
 
     private FittedMapping bindText(
@@ -290,35 +339,55 @@ public final class RetainedLinks {
               Objects.requireNonNullElseGet(
                   previousBindings.get(binding), () -> compileBinding(binding)));
     }
+  }
 
-    /** An answer that may follow from a replaced text lists the member, so it is never complete. */
-    private void reportOutdatedCopies() {
-      Set<String> outdatedTargets =
-          outdatedCopies.stream()
-              .map(name -> Objects.requireNonNull(mappings.get(name)).target())
-              .collect(Collectors.toSet());
-      for (Mapping copy : mappings.values()) {
-        if (RetainedNames.isRetained(copy.source())
-            && (outdatedCopies.contains(copy.name()) || outdatedTargets.contains(copy.source()))) {
-          String member = RetainedNames.removeSuffixes(copy.source());
-          Set<Integer> tableIndexes =
-              copy.rules().stream().map(Rule::targetTableIndex).collect(Collectors.toSet());
-          List<Table> tables = Objects.requireNonNull(layouts.get(copy.target())).tables();
-          BrokenMapping report =
-              new BrokenMapping(
-                  copy.name() + "_outdated",
-                  member,
-                  copy.target(),
-                  "rows that pass through '%s' follow earlier texts of its mappings, until all of those fit its layout"
-                      .formatted(member),
-                  // Goals do not show a code table that no rule fills.
-                  tableIndexes.stream().anyMatch(index -> tables.get(index).isCodeTable())
-                      ? null
-                      : tableIndexes);
-          brokenMappings.put(report.name(), report.withRetainedEnds(true, false));
-        }
-      }
-    }
+  /** Gives a link the names of {@code textLayout}, the layout that a text was written for. */
+  private static Layout translateLayout(Node node, Layout textLayout) {
+    return node.isLink() ? LayoutRenames.applyRenames(node.layout(), textLayout) : node.layout();
+  }
+
+  private static boolean haveSameRules(FittedMapping earlier, FittedMapping later) {
+    return isIntact(earlier)
+        && isIntact(later)
+        && listMeanings(earlier).equals(listMeanings(later));
+  }
+
+  /** Lists all of an intact mapping that decides its rows. */
+  private static List<Object> listMeanings(FittedMapping fitted) {
+    Mapping mapping = Objects.requireNonNull(fitted.mapping());
+    return List.of(
+        mapping.networkScope(),
+        mapping.keyMode(),
+        mapping.rules().stream()
+            .map(
+                rule ->
+                    new Rule(
+                        rule.targetTableIndex(),
+                        rule.select(),
+                        /* line= */ 0,
+                        rule.explicitNullColumns(),
+                        rule.valueKeyColumns()))
+            .collect(Collectors.toSet()));
+  }
+
+  /** Breaks the rules of {@code mapping}, which are those of {@code fitted} that fit. */
+  private static FittedMapping breakRules(
+      FittedMapping fitted, Mapping mapping, Layout target, String problem) {
+    List<Table> tables = target.tables();
+    Set<Integer> tableIndexes =
+        mapping.rules().stream().map(Rule::targetTableIndex).collect(Collectors.toSet());
+    // Goals do not show a code table that no rule fills.
+    boolean affectsAllTables =
+        !isIntact(fitted)
+            || tableIndexes.stream().anyMatch(index -> tables.get(index).isCodeTable());
+    return new FittedMapping(
+        null,
+        new BrokenMapping(
+            mapping.name(),
+            mapping.source(),
+            mapping.target(),
+            problem,
+            affectsAllTables ? null : tableIndexes));
   }
 
   private static FittedMapping compileBinding(Binding binding) {

@@ -249,7 +249,7 @@ public final class CheckService {
 
   private byte[] handleColumnReach(Message request) {
     MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
-    return encodeJson(ColumnReach.describeMember(graph.removeRetainedLinks(), decodePeer(request)));
+    return encodeJson(ColumnReach.describeMember(graph, decodePeer(request)));
   }
 
   private byte[] handleRanking(Message request) {

@@ -21,7 +21,11 @@ record SnapshotHistory(
     implements MappingHistory {
   @Override
   public OptionalLong findIntactVersion(String mapping) {
-    return graphs.headMap(version, true).descendingMap().entrySet().stream()
+    return findIntactVersion(mapping, version);
+  }
+
+  private OptionalLong findIntactVersion(String mapping, long atVersion) {
+    return graphs.headMap(atVersion, true).descendingMap().entrySet().stream()
         .filter(entry -> !entry.getValue().brokenMappings().containsKey(mapping))
         .mapToLong(Map.Entry::getKey)
         .findFirst();
@@ -29,7 +33,8 @@ record SnapshotHistory(
 
   @Override
   public @Nullable Text findText(String mapping, long atVersion) {
-    MappingGraph graph = Objects.requireNonNull(graphs.get(atVersion));
+    MappingGraph graph =
+        Objects.requireNonNull(graphs.get(findIntactVersion(mapping, atVersion).orElse(atVersion)));
     Mapping compiled = graph.mappings().get(mapping);
     String sql = Objects.requireNonNull(snapshots.get(atVersion)).sqlByMapping().get(mapping);
     return sql == null

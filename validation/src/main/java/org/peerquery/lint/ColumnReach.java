@@ -17,6 +17,7 @@ import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.RetainedNames;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 
@@ -123,13 +124,17 @@ public final class ColumnReach {
       for (Mapping mapping : GraphIndex.getIndex(graph).getOutgoing(peer)) {
         if (!holders.containsKey(mapping.target())) {
           String detail = describeLoss(mapping, holders.getOrDefault(peer, List.of()));
-          losses.add(new Loss(mapping.name(), mapping.target(), detail));
+          losses.add(
+              new Loss(
+                  RetainedNames.removeSuffixes(mapping.name()),
+                  RetainedNames.removeSuffixes(mapping.target()),
+                  RetainedNames.removeSuffixes(detail)));
         } else if (visited.add(mapping.target())) {
           queue.add(mapping.target());
         }
       }
     }
-    return losses.stream().limit(MAX_LOSS_COUNT).toList();
+    return losses.stream().distinct().limit(MAX_LOSS_COUNT).toList();
   }
 
   private String describeLoss(Mapping mapping, List<ColumnId> columns) {

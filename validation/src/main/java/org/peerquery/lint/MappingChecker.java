@@ -108,6 +108,8 @@ public final class MappingChecker {
     warnings.addAll(samples.warnings());
     for (Mapping mapping : mappings) {
       listRuleWarnings(mapping, graph).forEach(finding -> warnings.add(finding.message()));
+      EmptiedColumnCheck.findEmptiedColumns(mapping, graph, earlier)
+          .forEach(finding -> warnings.add(finding.message()));
     }
     errors.addAll(cycles.join().errors());
     errors.addAll(samples.errors());

@@ -114,6 +114,26 @@ class ColumnLossTest {
   }
 
   @Test
+  void warnsIfOnlyOneOfTwoMappingsMovesToAnotherColumn() {
+    graph.addPeers("d e f", "item: old_name, new_name");
+    String incoming = "INSERT INTO e.item (%s) SELECT old_name FROM d.item";
+    String outgoing = "INSERT INTO f.item (old_name) SELECT %s FROM e.item";
+    String both = "INSERT INTO e.item (old_name, new_name) SELECT old_name, old_name FROM d.item";
+    graph.loadMapping(incoming.formatted("old_name"));
+    graph.loadMapping(outgoing.formatted("old_name"));
+    assertThat(graph.saveMapping(outgoing.formatted("new_name")))
+        .singleElement()
+        .asString()
+        .contains("lose f.item.old_name", "fills e.item.new_name");
+    assertThat(graph.saveMapping(both)).isEmpty();
+    assertThat(graph.saveMapping(outgoing.formatted("old_name"))).isEmpty();
+    assertThat(graph.saveMapping(incoming.formatted("new_name")))
+        .singleElement()
+        .asString()
+        .contains("lose f.item.old_name", "fills e.item.old_name");
+  }
+
+  @Test
   void eachKindOfRepairAddsTheStatedGain() {
     String columns = "title, sender";
     graph.addPeers("e f", "letter: id, title, sender").addPeers("a d", "letter: id, title, sender");

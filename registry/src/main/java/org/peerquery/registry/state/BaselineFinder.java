@@ -36,7 +36,7 @@ final class BaselineFinder implements MappingHistory {
   }
 
   Baseline findBaseline(Change.MappingChange mapping) {
-    long baselineVersion = findBaselineVersion(mapping.name());
+    long baselineVersion = findBaselineVersion(mapping.name(), version);
     Map<String, Layout> layouts = new HashMap<>();
     for (String peer : List.of(mapping.source(), mapping.target())) {
       Layout layout = findLayout(peer, baselineVersion);
@@ -52,23 +52,28 @@ final class BaselineFinder implements MappingHistory {
 
   @Override
   public OptionalLong findIntactVersion(String mapping) {
-    return findChange(Change.Kind.SUSPENSION, mapping, version)
-                instanceof Change.SuspensionChange suspension
-            && !suspension.isAdvisory()
+    return isOutOfForce(mapping, version)
         ? OptionalLong.empty()
-        : OptionalLong.of(findBaselineVersion(mapping));
+        : OptionalLong.of(findBaselineVersion(mapping, version));
+  }
+
+  private boolean isOutOfForce(String mapping, long atVersion) {
+    return findChange(Change.Kind.SUSPENSION, mapping, atVersion)
+            instanceof Change.SuspensionChange suspension
+        && !suspension.isAdvisory();
   }
 
   @Override
   public @Nullable Text findText(String mapping, long atVersion) {
     Revision revision = findLastingRevision(getHistory(Change.Kind.MAPPING, mapping), atVersion);
-    if (revision == null || findChange(Change.Kind.SUSPENSION, mapping, atVersion) != null) {
+    if (revision == null || isOutOfForce(mapping, atVersion)) {
       return null;
     }
     Change.MappingChange change = (Change.MappingChange) revision.change();
     String sql = Objects.requireNonNull(change.sql());
-    Layout source = findLayout(change.source(), atVersion);
-    Layout target = findLayout(change.target(), atVersion);
+    long baselineVersion = findBaselineVersion(mapping, atVersion);
+    Layout source = findLayout(change.source(), baselineVersion);
+    Layout target = findLayout(change.target(), baselineVersion);
     return source == null || target == null
         ? null
         : new Text(
@@ -100,9 +105,15 @@ final class BaselineFinder implements MappingHistory {
     return null;
   }
 
-  private long findBaselineVersion(String mapping) {
-    return Revision.findVersionBeforeCreation(getHistory(Change.Kind.SUSPENSION, mapping))
-        .orElse(version);
+  private long findBaselineVersion(String mapping, long atVersion) {
+    return findBaselineVersion(getHistory(Change.Kind.SUSPENSION, mapping), atVersion);
+  }
+
+  /** Returns the last version up to {@code atVersion} without one of {@code suspensions}. */
+  static long findBaselineVersion(List<Revision> suspensions, long atVersion) {
+    return Revision.findVersionBeforeCreation(
+            suspensions.stream().filter(revision -> revision.version() <= atVersion).toList())
+        .orElse(atVersion);
   }
 
   /** The keys of a layout in format version 1 are inferred, so they are no baseline. */

@@ -25,6 +25,8 @@ import org.peerquery.registry.state.BaselineFinder.Baseline;
 import org.peerquery.sql.FittedMapping;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.sql.RetainedLinks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compiles versions of a {@link RegistryState}. A mapping is parsed again only if its text or the
@@ -32,6 +34,8 @@ import org.peerquery.sql.RetainedLinks;
  * thread-safe.
  */
 public final class GraphCompiler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GraphCompiler.class);
+
   private final RetainedLinks retainedLinks = new RetainedLinks();
   private Map<String, CompiledMapping> cache = new HashMap<>();
 
@@ -80,9 +84,17 @@ public final class GraphCompiler {
     return compileGraph(state, version, version, new BaselineFinder(state, version), Set.of());
   }
 
-  /** Returns {@code graph}, a version of {@code state}, as queries see it. */
+  /**
+   * Returns {@code graph}, a version of {@code state}, as queries see it. If its links cannot be
+   * built, it has none, and answers list the members behind each broken mapping.
+   */
   public MappingGraph addRetainedLinks(RegistryState state, MappingGraph graph) {
-    return retainedLinks.addLinks(graph, new BaselineFinder(state, graph.version()));
+    try {
+      return retainedLinks.addLinks(graph, new BaselineFinder(state, graph.version()));
+    } catch (RuntimeException e) {
+      LOGGER.error("version {} of the mapping graph has no retained layouts", graph.version(), e);
+      return graph;
+    }
   }
 
   /**

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 
 /**
  * Drops the revisions that no retained version needs. A version with a broken mapping also needs
- * the state of both ends before the break: their layouts, and their mappings with the layouts of
- * the other ends. {@link BaselineFinder} reads those. Used once.
+ * the state of both ends before the break: their layouts, and their mappings with the layouts that
+ * those last fitted. {@link BaselineFinder} reads those. Used once.
  */
 final class HistoryCompactor {
   private final long firstVersion;
@@ -66,9 +66,15 @@ final class HistoryCompactor {
           List<Revision> history = histories.getOrDefault(mapping.getKey(), List.of());
           if (BaselineFinder.findLastingRevision(history, version) != null) {
             addNeededVersion(mapping.getKey(), version);
-            addNeededVersion(new Change.Key(Change.Kind.SUSPENSION, mapping.name()), version);
-            addNeededVersion(new Change.Key(Change.Kind.LAYOUT, mapping.source()), version);
-            addNeededVersion(new Change.Key(Change.Kind.LAYOUT, mapping.target()), version);
+            Change.Key suspension = new Change.Key(Change.Kind.SUSPENSION, mapping.name());
+            long baseline =
+                BaselineFinder.findBaselineVersion(
+                    histories.getOrDefault(suspension, List.of()), version);
+            addNeededVersion(suspension, version);
+            addNeededVersion(suspension, baseline);
+            addNeededVersion(suspension, Math.min(baseline + 1, version));
+            addNeededVersion(new Change.Key(Change.Kind.LAYOUT, mapping.source()), baseline);
+            addNeededVersion(new Change.Key(Change.Kind.LAYOUT, mapping.target()), baseline);
           }
         }
       }

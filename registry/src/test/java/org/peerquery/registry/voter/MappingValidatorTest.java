@@ -260,7 +260,7 @@ final class MappingValidatorTest {
 
   @Test
   void refusesAConflictWithTheLastIntactRulesOfABrokenMapping() {
-    loadMappings(Map.of("ba", formatCopy("b", "a", PARTIES) + " WHERE mark <> ''"));
+    loadMappings(Map.of("bc", formatCopy("b", "c", PARTIES) + " WHERE mark <> ''"));
     loadMappings(
         Map.of(
             "ab",
@@ -269,7 +269,7 @@ final class MappingValidatorTest {
                 .replace("SELECT", "SELECT mark,")));
     changeLayout("b", RENAMED_LAYOUT);
     assertThatThrownBy(
-            () -> applyMappings("a", Map.of("ba", formatCopy("b", "a", SWAPPED_PARTIES))))
+            () -> applyMappings("a", Map.of("ca", formatCopy("c", "a", SWAPPED_PARTIES))))
         .hasMessageContainingAll("round_trip", "last intact rules")
         .hasMessageNotContaining("retained");
   }

@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.conformance.LocalNetwork;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
+import org.peerquery.lint.ColumnReach;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
@@ -86,7 +86,6 @@ final class RetainedLayoutTest {
       query = network.parseQuery("a", "SELECT title, year FROM item", List.of());
     }
     Set<String> renamed = new HashSet<>();
-    boolean hasRepairOfBothEnds = false;
     for (int step = 0; step < 8; step++) {
       List<String> brokenNames =
           new ArrayList<>(compileGraph().removeRetainedLinks().brokenMappings().keySet());
@@ -96,7 +95,6 @@ final class RetainedLayoutTest {
         renameTitle(name, "title_" + step);
       } else {
         Link link = links.get(brokenNames.get(random.nextInt(brokenNames.size())));
-        hasRepairOfBothEnds |= renamed.containsAll(List.of(link.source(), link.target()));
         saveLink(link);
       }
       MappingGraph graph = compileGraph();
@@ -112,10 +110,8 @@ final class RetainedLayoutTest {
               .containsExactlyInAnyOrderElementsOf(current.evaluateQuery(asker, query).rows())
               .isSubsetOf(original.evaluateQuery(asker, query).rows())
               .containsAll(original.restrictToOrigins(covered).evaluateQuery(asker, query).rows());
-          if (!hasRepairOfBothEnds
-              && graph.brokenMappings().values().stream()
-                  .noneMatch(
-                      broken -> broken.target().equals(asker) && broken.isTargetRetained())) {
+          if (graph.brokenMappings().values().stream()
+              .noneMatch(broken -> broken.target().equals(asker) && broken.isTargetRetained())) {
             assertThat(answer.unreached().keySet())
                 .as("step %d, asker %s: %s", step, asker, graph.brokenMappings())
                 .isSubsetOf(renamed);
@@ -125,8 +121,122 @@ final class RetainedLayoutTest {
     }
   }
 
+  /** A broken mapping has the meaning of its last save. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void eachRowFollowsFromTheCurrentMeaningOfEachMapping(int seed) {
+    Random random = new Random(seed * 104_729L);
+    MeaningModel model = new MeaningModel(random);
+    model.listPeers().forEach(peer -> savePeer(peer, model.createPeer(peer)));
+    model.listMappings().forEach(name -> saveModelMapping(model, name));
+    for (int step = 0; step < 14; step++) {
+      List<String> brokenNames =
+          List.copyOf(compileGraph().removeRetainedLinks().brokenMappings().keySet());
+      int action = brokenNames.isEmpty() ? 0 : random.nextInt(7);
+      if (action < 3) {
+        String peer = action == 0 ? model.renameColumns() : model.changeDeclaration();
+        savePeer(peer, model.createPeer(peer));
+      } else if (action < 5) {
+        saveModelMapping(model, model.changeMeaning());
+      } else {
+        saveModelMapping(model, brokenNames.get(random.nextInt(brokenNames.size())));
+      }
+      try (LocalNetwork network = openNetwork()) {
+        network.setGraph(compileGraph());
+        for (String asker : model.listPeers()) {
+          Query query = network.parseQuery(asker, model.formatQuery(asker), List.of());
+          Answer answer = network.executeQuery(asker, query, Map.of(), ExecutionLimits.DEFAULT);
+          assertThat(answer.rows().stream().map(Row::toList))
+              .as("step %d, asker %s, %s", step, asker, model)
+              .isSubsetOf(model.listRows(asker, Set.of()))
+              .containsAll(model.listRows(asker, answer.unreached().keySet()));
+        }
+      }
+    }
+  }
+
+  private void saveModelMapping(MeaningModel model, String name) {
+    saveMapping(model.getTarget(name), name, model.formatMapping(name));
+  }
+
   @Test
-  @ExpectedToFail("no text of the repaired mapping fits one end's old and the other's new layout")
+  void repairThatDropsAFilterDoesNotReadTheEarlierLayout() {
+    List.of("a", "b", "c").forEach(name -> renameTitle(name, "title"));
+    List.of(new Link("a", "b", 0), new Link("b", "c", 1802)).forEach(this::saveLink);
+    savePeer("b", new CaseFile.Peer("CREATE TABLE item (title TEXT)", "tables: all"));
+    saveMapping("c", "b_to_c", "INSERT INTO c.item (title) SELECT title FROM b.item");
+    Answer answer = askForRows("c", "SELECT title FROM item WHERE title LIKE 'a%'");
+    assertThat(answer.rows()).isEmpty();
+    assertThat(answer.unreached()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void repairForARenamedTableKeepsTheAnswerComplete() {
+    List.of("a", "b", "c").forEach(name -> renameTitle(name, "title"));
+    List.of(new Link("a", "b", 1802), new Link("b", "c", 0)).forEach(this::saveLink);
+    savePeer("b", new CaseFile.Peer("CREATE TABLE work (title TEXT, year INTEGER)", "tables: all"));
+    saveMapping(
+        "c",
+        "b_to_c",
+        "-- Repaired.\nINSERT INTO c.item SELECT w.title, w.year FROM b.work w WHERE w.year >= 0");
+    Answer answer = askForRows("c", "SELECT title FROM item WHERE title LIKE 'a%'");
+    assertThat(listFirstCells(answer)).containsExactly("a 2");
+    assertThat(answer.unreached()).isEmpty();
+  }
+
+  @Test
+  void networkScopedMappingCanBeRepairedFirst() {
+    List.of("a", "b", "c").forEach(name -> renameTitle(name, "title"));
+    saveLink(new Link("a", "b", 0));
+    String sql = "SET JOIN SCOPE NETWORK; INSERT INTO c.item (title) SELECT %s FROM b.item";
+    saveMapping("c", "b_to_c", sql.formatted("title"));
+    renameTitle("b", "caption");
+    saveMapping("c", "b_to_c", sql.formatted("caption"));
+    Answer answer = askForRows("c", "SELECT title FROM item WHERE title LIKE '% 0'");
+    assertThat(listFirstCells(answer)).containsExactlyInAnyOrder("b 0", "c 0");
+    assertThat(answer.unreached()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void columnReachFollowsARetainedLayout() {
+    List.of("a", "b", "c").forEach(name -> renameTitle(name, "title"));
+    List.of(new Link("a", "b", 0), new Link("b", "c", 0)).forEach(this::saveLink);
+    renameTitle("b", "caption");
+    ColumnReach.Report report = ColumnReach.describeMember(compileGraph(), "a");
+    assertThat(report.memberCount()).isEqualTo(2);
+    assertThat(report.columns().getFirst().reached()).isEqualTo(Map.of("c", List.of("item.title")));
+  }
+
+  @Test
+  void renumberedCodeBreaksTheRulesThatNameIt() {
+    String schema =
+        """
+        CREATE TABLE role (id INTEGER PRIMARY KEY, label TEXT);
+        CREATE TABLE item (title TEXT, role_id INTEGER REFERENCES role (id));
+        INSERT INTO role VALUES
+        """;
+    String config = "tables: all\ncode_tables: [role]";
+    List.of("a", "c").forEach(name -> renameTitle(name, "title"));
+    savePeer("b", new CaseFile.Peer(schema + "(1, 'sender'), (2, 'addressee')", config));
+    saveMapping("b", "a_to_b", "INSERT INTO b.item SELECT title, 1 FROM a.item");
+    Map.of(
+            "equal", "title FROM b.item WHERE role_id = 1",
+            "listed", "title FROM b.item WHERE role_id IN (1, 7)",
+            "translated", "CASE role_id WHEN 1 THEN 'from' END FROM b.item",
+            "own_key", "i.title FROM b.item i JOIN b.role r ON r.id = i.role_id WHERE r.id = 1",
+            "labelled",
+                "i.title FROM b.item i JOIN b.role r ON r.id = i.role_id WHERE r.label = 'sender'")
+        .forEach((name, sql) -> saveMapping("c", name, "INSERT INTO c.item (title) SELECT " + sql));
+
+    savePeer("b", new CaseFile.Peer(schema + "(1, 'sender'), (3, 'witness')", config));
+    assertThat(compileGraph().brokenMappings()).isEmpty();
+
+    savePeer("b", new CaseFile.Peer(schema + "(1, 'witness'), (3, 'sender')", config));
+    assertThat(compileGraph().removeRetainedLinks().brokenMappings())
+        .containsOnlyKeys("a_to_b", "equal", "listed", "translated", "own_key");
+  }
+
+  @Test
   void repairBetweenTwoChangedMembersHidesNoOtherMember() {
     List.of("a", "b", "c", "d").forEach(name -> renameTitle(name, "title"));
     List.of(new Link("a", "b", 0), new Link("b", "c", 0), new Link("c", "d", 0))
