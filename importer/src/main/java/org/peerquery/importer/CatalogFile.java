@@ -17,11 +17,11 @@ import java.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Properties;
-import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.peerquery.importer.spreadsheet.KeptTable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.ValueType;
+import org.peerquery.storage.connector.Jdbc;
 import org.sqlite.SQLiteConfig;
 
 /**
@@ -42,7 +42,11 @@ final class CatalogFile implements AutoCloseable {
   private final Path statePath;
   private final FileChannel stateFile;
   private final Properties state = new Properties();
-  private final Map<String, SequencedMap<String, ValueType>> tables = new LinkedHashMap<>();
+  private final Map<String, KeptTable> tables = new LinkedHashMap<>();
+  private final Thread exitHook = new Thread(this::discardPartial);
+
+  /** Once set, the partial file may be another import's. Guarded by {@code this}. */
+  private boolean isDiscarded;
 
   /** Waits for a running import. */
   CatalogFile(Path path) throws IOException {
@@ -53,7 +57,14 @@ final class CatalogFile implements AutoCloseable {
     stateFile = FileChannel.open(statePath, CREATE, READ, WRITE);
     var _ = stateFile.lock();
     Files.deleteIfExists(partialPath);
-    partialPath.toFile().deleteOnExit();
+    Runtime.getRuntime().addShutdownHook(exitHook);
+  }
+
+  private synchronized void discardPartial() {
+    if (!isDiscarded) {
+      isDiscarded = true;
+      var _ = partialPath.toFile().delete();
+    }
   }
 
   Path getDirectory() {
@@ -71,9 +82,7 @@ final class CatalogFile implements AutoCloseable {
           ErrorCode.DATABASE_ERROR,
           path + " is being written by another program, so `source` does not replace it.");
     }
-    SQLiteConfig config = new SQLiteConfig();
-    config.setReadOnly(true);
-    try (Connection connection = openConnection(config, path);
+    try (Connection connection = openCurrent();
         Statement statement = connection.createStatement()) {
       if (readPragma(statement, "application_id") != APPLICATION_ID) {
         throw new PeerQueryException(
@@ -90,29 +99,24 @@ final class CatalogFile implements AutoCloseable {
           .equals(state.getProperty(REVISION_KEY))) {
         state.clear();
       }
-      try (ResultSet columns =
-          statement.executeQuery(
-              "SELECT t.name, c.name, c.type FROM sqlite_schema t, pragma_table_info(t.name) c WHERE t.type = 'table' AND t.name NOT GLOB 'sqlite_*' ORDER BY t.rowid, c.cid")) {
-        while (columns.next()) {
-          tables
-              .computeIfAbsent(columns.getString(1), _ -> new LinkedHashMap<>())
-              .put(columns.getString(2), parseType(columns.getString(3)));
-        }
+      for (String name :
+          Jdbc.queryColumn(
+              connection,
+              "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*' ORDER BY rowid")) {
+        tables.put(name, KeptTable.readTable(connection, name));
       }
     }
   }
 
-  private static ValueType parseType(String declaration) {
-    for (ValueType type : ValueType.values()) {
-      if (declaration.startsWith(type.name())) {
-        return type;
-      }
-    }
-    return ValueType.TEXT;
+  /** Opens the existing catalog for reading. */
+  Connection openCurrent() throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(true);
+    return openConnection(config, path);
   }
 
-  /** Returns the column types by table. */
-  Map<String, SequencedMap<String, ValueType>> getTables() {
+  /** Returns the tables by name. There are none before the first import. */
+  Map<String, KeptTable> getTables() {
     return tables;
   }
 
@@ -123,6 +127,7 @@ final class CatalogFile implements AutoCloseable {
 
   /** Opens the next catalog, which is empty or a copy of the current one. */
   Connection openPartial(boolean copiesRows) throws IOException, SQLException {
+    Files.deleteIfExists(partialPath);
     if (copiesRows) {
       Files.copy(path, partialPath);
     }
@@ -137,7 +142,10 @@ final class CatalogFile implements AutoCloseable {
   }
 
   /** Commits and closes {@code partial}, and makes it the catalog. */
-  void replaceCatalog(Connection partial) throws IOException, SQLException {
+  synchronized void replaceCatalog(Connection partial) throws IOException, SQLException {
+    if (isDiscarded) {
+      throw new IOException("the process is exiting");
+    }
     int revision = ThreadLocalRandom.current().nextInt();
     try (Statement statement = partial.createStatement()) {
       statement.execute("PRAGMA application_id = " + APPLICATION_ID);
@@ -161,10 +169,13 @@ final class CatalogFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (stateFile) {
-      Files.deleteIfExists(partialPath);
+      discardPartial();
       if (!Files.exists(path)) {
         Files.deleteIfExists(statePath);
       }
+      Runtime.getRuntime().removeShutdownHook(exitHook);
+    } catch (IllegalStateException e) {
+      // The process is exiting already.
     }
   }
 

@@ -2,20 +2,65 @@ package org.peerquery.importer;
 
 import static org.peerquery.storage.draft.DraftSettings.quoteText;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.peerquery.importer.metadata.RecordTable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.Source;
 import org.peerquery.storage.draft.ConfigDraft;
 
 /** Writes the {@code peer.yaml} that publishes the fixed layouts of XML formats. */
 public final class ReadyConfig {
-  /** More paths could exceed the size limit of {@code peer.yaml}. */
+  /** More paths are written as patterns, where that names the same files. */
   private static final int MAX_LISTED_FILES = 1000;
 
+  /** Leaves room within the size limit of {@code peer.yaml}. */
+  private static final int MAX_SOURCE_BYTES = 900_000;
+
   private ReadyConfig() {}
+
+  /** Returns {@code source} in a form that fits into the {@code peer.yaml} of {@code directory}. */
+  public static Source shortenSource(Source source, Path directory) {
+    if (!(source instanceof Source.Files files) || files.patterns().size() <= MAX_LISTED_FILES) {
+      return source;
+    }
+    Source shortened =
+        new Source.Files(SourceFiles.mergePaths(directory, files.patterns()), files.options());
+    if (formatSource(shortened, "# ").getBytes(StandardCharsets.UTF_8).length > MAX_SOURCE_BYTES) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "The %d paths do not fit into peer.yaml. Name their directories, or a quoted pattern such as 'ead/*.xml'."
+              .formatted(files.patterns().size()));
+    }
+    return shortened;
+  }
+
+  /**
+   * Refuses to import {@code source} into a catalog that the next publish would replace from other
+   * files or with other options. The paths of {@code source} are valid from {@code config}.
+   */
+  public static void checkSource(PeerConfig config, Source source) {
+    Path directory = config.file().resolveSibling("");
+    Source configured = config.source();
+    boolean isSame =
+        source instanceof Source.Files files && configured instanceof Source.Files other
+            ? files.options().listSettings().equals(other.options().listSettings())
+                && SourceFiles.haveSameFiles(
+                    directory, files.patterns(), directory, other.patterns())
+            : source.equals(configured);
+    if (configured != null && !isSame) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "The next publish would undo this import, since %s has another `source`. Replace it with these lines, import again, and restart the peer:\n%s"
+              .formatted(config.file(), formatSource(source, "").stripTrailing()));
+    }
+  }
 
   /** The paths of {@code source} must be valid from the file's directory. */
   public static String formatYaml(ImportReport report, Source source) {
@@ -85,9 +130,6 @@ public final class ReadyConfig {
   public static String formatSource(Source source, String prefix) {
     StringBuilder yaml = new StringBuilder("source:\n");
     switch (source) {
-      case Source.Files files when files.patterns().size() > MAX_LISTED_FILES -> {
-        return "# To read the files again at each refresh, name their directory, as in `source: {files: /srv/ead}`.\n";
-      }
       case Source.Files files -> {
         yaml.append("  files:\n");
         files.patterns().forEach(path -> yaml.append("    - " + quoteText(path) + "\n"));

@@ -8,12 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -32,7 +35,7 @@ final class SourceFiles {
     Map<Path, Path> filesByAbsolutePath = new LinkedHashMap<>();
     for (String pattern : patterns) {
       for (Path file : expandPattern(baseDirectory.resolve(pattern))) {
-        filesByAbsolutePath.putIfAbsent(file.toAbsolutePath().normalize(), file);
+        filesByAbsolutePath.putIfAbsent(normalizePath(file), file);
       }
     }
     return new ArrayList<>(filesByAbsolutePath.values());
@@ -75,15 +78,93 @@ final class SourceFiles {
                     return names.matcher(name).matches()
                         && !name.startsWith(".")
                         && !name.startsWith("~$")
-                        && Files.isRegularFile(entry);
+                        && !Files.isDirectory(entry);
                   })
               .sorted()
               .toList();
       if (files.isEmpty()) {
         throw new PeerQueryException(ErrorCode.INVALID_REQUEST, emptyMessage);
       }
+      for (Path file : files) {
+        if (!Files.isRegularFile(file)) {
+          throw new PeerQueryException(
+              ErrorCode.INVALID_REQUEST,
+              file
+                  + ": this is a link without a readable target, or no regular file. Restore or remove it.");
+        }
+      }
       return files;
     }
+  }
+
+  /**
+   * Notes the subdirectories of the named directories, unless {@code files} has one of their own.
+   */
+  static void noteSubdirectories(
+      Path baseDirectory, List<String> patterns, List<Path> files, ImportNotes notes)
+      throws IOException {
+    Set<Path> readDirectories =
+        files.stream()
+            .map(file -> normalizePath(file.resolveSibling("")))
+            .collect(Collectors.toSet());
+    for (String pattern : patterns) {
+      if (Files.isDirectory(baseDirectory.resolve(pattern))) {
+        try (Stream<Path> entries = Files.list(baseDirectory.resolve(pattern))) {
+          entries
+              .filter(
+                  entry ->
+                      Files.isDirectory(entry)
+                          && !String.valueOf(entry.getFileName()).startsWith("."))
+              .filter(entry -> !readDirectories.contains(normalizePath(entry)))
+              .sorted()
+              .forEach(
+                  entry -> notes.addNote("subdirectories that were not read", entry.toString()));
+        }
+      }
+    }
+  }
+
+  /** Returns whether two lists of patterns stand for the same files, which all exist. */
+  static boolean haveSameFiles(
+      Path baseDirectory, List<String> patterns, Path otherDirectory, List<String> otherPatterns) {
+    try {
+      return listRealPaths(baseDirectory, patterns)
+          .equals(listRealPaths(otherDirectory, otherPatterns));
+    } catch (IOException | PeerQueryException e) {
+      return false;
+    }
+  }
+
+  private static Set<Path> listRealPaths(Path baseDirectory, List<String> patterns)
+      throws IOException {
+    Set<Path> paths = new HashSet<>();
+    for (Path file : listFiles(baseDirectory, patterns)) {
+      paths.add(file.toRealPath());
+    }
+    return paths;
+  }
+
+  /** Replaces the paths that are all the files of one directory and extension with a pattern. */
+  static List<String> mergePaths(Path baseDirectory, List<String> paths) {
+    Map<String, List<String>> pathsByPattern = new LinkedHashMap<>();
+    for (String path : paths) {
+      pathsByPattern
+          .computeIfAbsent(path.replaceFirst("[^/]*(\\.\\w+)$", "*$1"), _ -> new ArrayList<>())
+          .add(path);
+    }
+    List<String> patterns = new ArrayList<>();
+    pathsByPattern.forEach(
+        (pattern, members) ->
+            patterns.addAll(
+                members.size() > 1
+                        && haveSameFiles(baseDirectory, members, baseDirectory, List.of(pattern))
+                    ? List.of(pattern)
+                    : members));
+    return patterns;
+  }
+
+  private static Path normalizePath(Path path) {
+    return path.toAbsolutePath().normalize();
   }
 
   /** Hashes the names and the bytes, since a copy can keep a file's size and time. */

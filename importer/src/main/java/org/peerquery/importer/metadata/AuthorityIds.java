@@ -7,10 +7,14 @@ import java.util.regex.Pattern;
 
 /** Gives the ids of common authority files one spelling, so that members can join on them. */
 final class AuthorityIds {
-  /** Group 1 of {@code spellings} is the number. */
+  /** Group 1 of {@code spellings} is the number. A browser's address has more after it. */
   private record AuthorityFile(String uriPrefix, Pattern spellings) {
     AuthorityFile(String uriPrefix, String prefixes, String number) {
-      this(uriPrefix, Pattern.compile("(?i)(?:%s) ?(%s)/?".formatted(prefixes, number)));
+      this(
+          uriPrefix,
+          Pattern.compile(
+              "(?i)(?:https?://)?(?:www\\.)?(?:%s) ?(%s)(?:\\.html|[/#?].*)?"
+                  .formatted(prefixes, number)));
     }
   }
 
@@ -18,24 +22,50 @@ final class AuthorityIds {
       List.of(
           new AuthorityFile(
               "https://d-nb.info/gnd/",
-              "https?://d-nb\\.info/gnd/|\\((?:DE-588[abc]?|gnd|pnd)\\)",
+              "d-nb\\.info/gnd/|\\((?:DE-588[abc]?|gnd|pnd)\\)",
               "[\\d-]+X?"),
           new AuthorityFile(
-              "https://viaf.org/viaf/", "https?://(?:www\\.)?viaf\\.org/viaf/|\\(viaf\\)", "\\d+"),
+              "https://viaf.org/viaf/", "viaf\\.org/(?:[a-z]{2}/)?viaf/|\\(viaf\\)", "\\d+"),
           new AuthorityFile(
-              "https://www.geonames.org/",
-              "https?://(?:www\\.|sws\\.)?geonames\\.org/|\\(geonames\\)",
-              "\\d+"),
+              "https://www.geonames.org/", "(?:sws\\.)?geonames\\.org/|\\(geonames\\)", "\\d+"),
           new AuthorityFile(
               "http://id.loc.gov/authorities/names/",
-              "https?://id\\.loc\\.gov/authorities/names/|\\((?:DLC|lcnaf|naf)\\)",
+              "id\\.loc\\.gov/(?:authorities/(?:names/)?|rwo/agents/)|lccn\\.loc\\.gov/|\\((?:DLC|lcnaf|naf)\\)",
               "n[a-z]? *\\d+"),
           new AuthorityFile(
+              "http://id.loc.gov/authorities/subjects/",
+              "id\\.loc\\.gov/authorities/(?:subjects/)?|lccn\\.loc\\.gov/|\\((?:DLC|lcsh)\\)",
+              "sh *\\d+"),
+          new AuthorityFile(
+              "http://id.loc.gov/authorities/genreForms/",
+              "id\\.loc\\.gov/authorities/genreForms/|lccn\\.loc\\.gov/|\\((?:DLC|lcgft)\\)",
+              "gf *\\d+"),
+          new AuthorityFile(
               "http://www.wikidata.org/entity/",
-              "https?://www\\.wikidata\\.org/(?:entity|wiki)/|\\(wikidata\\)",
+              "wikidata\\.org/(?:entity|wiki)/|\\(wikidata\\)",
               "Q\\d+"));
 
+  private static final String URI_SOURCE = "(uri)";
+  private static final Pattern HOST = Pattern.compile("[a-z.-]+\\.(?:org|gov|info)/");
+
   private AuthorityIds() {}
+
+  /**
+   * Returns the first of {@code ids} that is of a known file, else the first URI, else the last.
+   */
+  static String chooseId(List<String> ids) {
+    String chosen = "";
+    for (String spelling : ids) {
+      String id = normalizeId("", spelling);
+      if (FILES.stream().anyMatch(file -> id.startsWith(file.uriPrefix()))) {
+        return id;
+      }
+      if (!id.isEmpty() && !chosen.startsWith("http")) {
+        chosen = id;
+      }
+    }
+    return chosen;
+  }
 
   /**
    * Returns a URI for an id of a known file, and else the id in MARC's form {@code (source)id}.
@@ -46,8 +76,13 @@ final class AuthorityIds {
     if (id.isEmpty() || id.toLowerCase(Locale.ROOT).endsWith("correspsearch.net/unknown")) {
       return "";
     }
-    String qualified =
-        source.isEmpty() || id.contains("://") || id.startsWith("(") ? id : "(" + source + ")" + id;
+    String bare =
+        id.regionMatches(true, 0, URI_SOURCE, 0, URI_SOURCE.length())
+            ? id.substring(URI_SOURCE.length()).strip()
+            : id;
+    boolean isQualified =
+        bare.contains("://") || bare.startsWith("(") || HOST.matcher(bare).lookingAt();
+    String qualified = source.isEmpty() || isQualified ? bare : "(" + source + ")" + bare;
     for (AuthorityFile file : FILES) {
       Matcher matcher = file.spellings().matcher(qualified);
       if (matcher.matches()) {

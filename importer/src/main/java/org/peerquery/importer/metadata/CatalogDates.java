@@ -16,7 +16,18 @@ import org.peerquery.model.DatePeriod;
 final class CatalogDates {
   private static final Pattern BASIC_ISO_DATE = Pattern.compile("\\b(\\d{4})(\\d\\d)(\\d\\d)\\b");
   private static final Pattern TOKEN = Pattern.compile("\\d{4}s\\b|\\d+|\\p{L}+");
-  private static final Pattern OPEN_RANGE = Pattern.compile("^\\W*[-–—/<>]|[-–—/<>]\\W*$");
+  private static final Pattern OPEN_RANGE =
+      Pattern.compile("^\\W*([-–—/<>…]|\\.\\.)|([-–—/<>+…]|\\.\\.)\\W*$");
+
+  /** A word between two dates that makes them a range. */
+  private static final Pattern RANGE_WORD =
+      Pattern.compile("(?iu)^(?:(?:from|von|de) )?(.*\\d) (?:to|through|until|bis|à) (?=.*\\d)");
+
+  private static final Pattern DATE_SIGN =
+      Pattern.compile("(?iu)\\d|centur|jahrhundert|\\bjh\\b|siècle|secolo|siglo|eeuw");
+
+  /** Two years in an archive's spelling, and a month in that of ISO 8601. */
+  private static final Pattern YEARS_OR_MONTH = Pattern.compile("(\\d\\d)(\\d\\d)-(0\\d|1[0-2])");
 
   private static final Set<String> MONTH_NAMES =
       Stream.of("en", "de", "fr", "it", "es", "nl")
@@ -57,6 +68,22 @@ final class CatalogDates {
 
   private CatalogDates() {}
 
+  /** Returns false for a text such as {@code undated}, which widens no period. */
+  static boolean statesDate(String text) {
+    return DATE_SIGN.matcher(text).find();
+  }
+
+  /**
+   * Parses a date that a cataloguer wrote for readers. {@code 1905-06} gives both years, which
+   * contain that June.
+   */
+  static @Nullable DatePeriod parseCataloguedDate(String text) {
+    Matcher years = YEARS_OR_MONTH.matcher(text);
+    return years.matches() && years.group(3).compareTo(years.group(2)) > 0
+        ? parseRange(years.group(1) + years.group(2), years.group(1) + years.group(3))
+        : parseDisplayDate(text);
+  }
+
   /** Parses a machine-readable date or range, also in ISO 8601's basic format. */
   static @Nullable DatePeriod parseNormalDate(String text) {
     if (text.isEmpty()) {
@@ -77,7 +104,11 @@ final class CatalogDates {
    * Parses a date for readers. Text such as {@code 3 May 1925, 1930} gives the range of its years.
    * An unknown word, an open range or an abbreviated year gives null.
    */
-  static @Nullable DatePeriod parseDisplayDate(String text) {
+  static @Nullable DatePeriod parseDisplayDate(String displayText) {
+    String text =
+        displayText.indexOf(' ') < 0
+            ? displayText
+            : RANGE_WORD.matcher(displayText).replaceFirst("$1 - ");
     // A bare short number is more often a day or a count than an early year.
     DatePeriod period = text.length() < "1790".length() ? null : DatePeriod.parsePeriod(text);
     if (period != null || OPEN_RANGE.matcher(text).find()) {

@@ -4,8 +4,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.RecordTable.Field;
 import org.peerquery.importer.metadata.RecordTable.HeadingKind;
@@ -18,7 +20,12 @@ final class CatalogRecord {
 
   private final Map<Field, String> fields = new EnumMap<>(Field.class);
   final Set<Heading> headings = new LinkedHashSet<>();
-  @Nullable DatePeriod date;
+  private @Nullable DatePeriod date;
+  private boolean hasUnreadDate;
+
+  /** The title as {@link #computeId()} hashes it, if it is stored in another spelling. */
+  @Nullable String idTitle;
+
   @Nullable String parentId;
 
   /** The position among the parent's children, from 1. */
@@ -43,10 +50,30 @@ final class CatalogRecord {
     }
   }
 
-  /** Extends the record's period to cover {@code period}. */
-  void addDate(@Nullable DatePeriod period) {
+  /**
+   * Extends the record's period to cover {@code period}, which is null if {@code text} is unread.
+   */
+  void addDate(@Nullable DatePeriod period, String text) {
     if (period != null) {
       date = date == null ? period : date.extendPeriod(period);
+    } else if (CatalogDates.statesDate(text)) {
+      hasUnreadDate = true;
+    }
+  }
+
+  /** Returns null unless the period covers all dates of the record. */
+  @Nullable DatePeriod getDate() {
+    return hasUnreadDate ? null : date;
+  }
+
+  /** Replaces each text and the name of each heading, without an effect on the title in the id. */
+  void replaceTexts(UnaryOperator<String> replacer) {
+    idTitle = getField(Field.TITLE);
+    fields.replaceAll((_, text) -> replacer.apply(text));
+    List<Heading> originals = List.copyOf(headings);
+    headings.clear();
+    for (Heading heading : originals) {
+      addHeading(heading.kind, heading.role, replacer.apply(heading.name), heading.authority);
     }
   }
 
@@ -61,7 +88,10 @@ final class CatalogRecord {
    * cells that name the record. Record ids are cited, so this function must not change.
    */
   String computeId() {
-    return computeId(getField(Field.IDENTIFIER), getField(Field.TITLE), getField(Field.DATE_TEXT));
+    return computeId(
+        getField(Field.IDENTIFIER),
+        idTitle != null ? idTitle : getField(Field.TITLE),
+        getField(Field.DATE_TEXT));
   }
 
   String computeId(String... names) {

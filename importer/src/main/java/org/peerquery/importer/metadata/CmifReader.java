@@ -18,19 +18,22 @@ final class CmifReader {
   private static final Set<String> AGENT_NAMES = Set.of("persName", "orgName", "name");
   private static final Set<String> PLACE_NAMES = Set.of("placeName", "settlement");
 
+  /** A name within a note, a date or another name has no role in the action. */
+  private static final Set<String> ACTION_PARTS =
+      Set.of("persName", "orgName", "name", "placeName", "settlement", "note", "date");
+
   private final XmlReader reader;
   private final RecordWriter writer;
   private final Map<String, String> editionsById = new HashMap<>();
   private String licence = "";
-  private long letterCount;
 
   CmifReader(XmlReader reader, RecordWriter writer) {
     this.reader = reader;
     this.writer = writer;
   }
 
-  /** Consumes the current element, and returns the number of letters read so far. */
-  long readLetters() throws SQLException {
+  /** Consumes the current element. */
+  void readLetters() throws SQLException {
     while (reader.nextChild()) {
       switch (reader.getName()) {
         case "bibl" -> {
@@ -47,7 +50,6 @@ final class CmifReader {
         default -> readLetters();
       }
     }
-    return letterCount;
   }
 
   private void writeLetter(XmlElement letter) throws SQLException {
@@ -88,7 +90,6 @@ final class CmifReader {
             .findFirst()
             .orElseGet(() -> editionId + "." + record.computeId());
     writer.addRecord(id, record);
-    letterCount++;
   }
 
   private static String formatNames(List<String> names) {
@@ -103,7 +104,12 @@ final class CmifReader {
       HeadingKind kind,
       String role) {
     List<String> names = new ArrayList<>();
-    for (XmlElement element : action.listDescendants(elementNames)) {
+    for (XmlElement element : action.listDescendants(ACTION_PARTS)) {
+      boolean isPlace =
+          element.name().equals("name") && element.getAttribute("type").equals("place");
+      if (!elementNames.contains(isPlace ? "placeName" : element.name())) {
+        continue;
+      }
       String name = element.getText();
       record.addHeading(kind, role, name, readAuthority(element.getAttribute("ref")));
       if (!name.isEmpty()) {
@@ -113,9 +119,9 @@ final class CmifReader {
     return names;
   }
 
-  /** TEI allows a list of URIs, of which the first is kept. */
+  /** TEI allows a list of URIs, of which the most widely shared is kept. */
   private static String readAuthority(String uris) {
-    return AuthorityIds.normalizeId("", uris.split(" ", 2)[0]);
+    return AuthorityIds.chooseId(List.of(uris.split(" ", -1)));
   }
 
   private static void addDate(CatalogRecord record, XmlElement date) {
@@ -129,7 +135,7 @@ final class CmifReader {
         normal.isEmpty()
             ? CatalogDates.parseDisplayDate(text)
             : CatalogDates.parseNormalDate(normal);
-    record.addDate(period);
+    record.addDate(period, normal + text);
     record.addText(Field.DATE_TEXT, text.isEmpty() ? normal : text);
   }
 
@@ -148,6 +154,6 @@ final class CmifReader {
     }
     record.addText(
         Field.DESCRIPTION,
-        (note.getOwnText().isBlank() ? note.removeChildren("ref") : note).getText());
+        (note.getOwnText().isBlank() ? note.removeChildren("ref") : note).getSeparatedText());
   }
 }

@@ -9,6 +9,9 @@ import org.peerquery.model.Records;
 
 /** Converts one Dublin Core record. */
 final class DublinCoreDescription {
+  /** No repository is older, so an earlier timestamp is the date of an item. */
+  private static final String MIN_STORAGE_YEAR = "1990";
+
   private DublinCoreDescription() {}
 
   static CatalogRecord describeRecord(XmlElement element) {
@@ -47,12 +50,12 @@ final class DublinCoreDescription {
     }
     for (String date : dates) {
       record.addText(Field.DATE_TEXT, date);
-      record.addDate(CatalogDates.parseDisplayDate(date));
+      record.addDate(CatalogDates.parseDisplayDate(date), date);
     }
     return record;
   }
 
   private static boolean isTimestamp(String date) {
-    return date.startsWith("T", "yyyy-MM-dd".length());
+    return date.startsWith("T", "yyyy-MM-dd".length()) && date.compareTo(MIN_STORAGE_YEAR) > 0;
   }
 }

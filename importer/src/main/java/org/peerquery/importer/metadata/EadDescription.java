@@ -45,7 +45,20 @@ final class EadDescription {
 
   private final CatalogRecord record = new CatalogRecord();
 
+  /** Has the title without the spaces that the import adds, as record ids hash it. */
+  private final CatalogRecord joinedTexts = new CatalogRecord();
+
   private EadDescription() {}
+
+  /** AtoM marks an unpublished description in a note, and not with {@code audience}. */
+  static boolean marksDraft(XmlElement part) {
+    return isPublicationStatus(part) && part.getText().equalsIgnoreCase("draft");
+  }
+
+  private static boolean isPublicationStatus(XmlElement part) {
+    return part.name().equals("odd")
+        && part.getAttribute("type", "localtype").equalsIgnoreCase("publicationStatus");
+  }
 
   static CatalogRecord describeUnit(XmlElement unit) {
     EadDescription description = new EadDescription();
@@ -58,6 +71,7 @@ final class EadDescription {
     record.setDefault(Field.IDENTIFIER, formatContainers(did));
     description.addDates(did);
     description.addParts(unit);
+    record.idTitle = description.joinedTexts.getField(Field.TITLE);
     return record;
   }
 
@@ -82,10 +96,14 @@ final class EadDescription {
 
   private void addParts(XmlElement parent) {
     for (XmlElement part : parent.listChildren()) {
+      if (isPublicationStatus(part)) {
+        continue;
+      }
       switch (part.name()) {
         case "did", "descgrp", "daogrp", "daoset" -> addParts(part);
         case "unittitle" -> {
-          record.addText(Field.TITLE, part.getText());
+          record.addText(Field.TITLE, part.getSeparatedText());
+          joinedTexts.addText(Field.TITLE, part.getText());
           addHeadings(part, "mentioned");
         }
         case "abstract", "didnote", "scopecontent", "bioghist", "odd", "note" -> {
@@ -94,7 +112,7 @@ final class EadDescription {
         }
         case "accessrestrict", "userestrict" -> addParagraphs(Field.RIGHTS, part);
         case "physdesc", "physdescstructured", "physdescset" ->
-            record.addText(Field.EXTENT, part.getText());
+            record.addText(Field.EXTENT, part.getSeparatedText());
         case "langmaterial" -> addLanguages(part);
         case "repository" -> {
           List<XmlElement> names = part.listDescendants(HEADING_KINDS.keySet());
@@ -120,9 +138,9 @@ final class EadDescription {
   private void addParagraphs(Field field, XmlElement note) {
     XmlElement body = note.removeChildren("head");
     if (body.getOwnText().isBlank()) {
-      body.listChildren().forEach(paragraph -> record.addText(field, paragraph.getText()));
+      body.listChildren().forEach(paragraph -> record.addText(field, paragraph.getSeparatedText()));
     } else {
-      record.addText(field, body.getText());
+      record.addText(field, body.getSeparatedText());
     }
   }
 
@@ -135,11 +153,17 @@ final class EadDescription {
   }
 
   private void addDates(XmlElement did) {
+    // A structured date repeats the others for machines, unless it has only the bulk dates.
+    boolean hasStructuredDate =
+        did.listChildren("unitdatestructured").stream()
+            .anyMatch(date -> !date.getAttribute("unitdatetype").equals("bulk"));
     for (XmlElement date : did.listDescendants(DATE_NAMES)) {
       String normal = date.getAttribute("normal");
       String text = date.getText();
       DatePeriod period = CatalogDates.parseNormalDate(normal);
-      record.addDate(period != null ? period : CatalogDates.parseDisplayDate(text));
+      record.addDate(
+          period != null ? period : CatalogDates.parseCataloguedDate(text),
+          hasStructuredDate ? "" : text.isEmpty() ? normal : text);
       record.addText(Field.DATE_TEXT, text.isEmpty() ? normal : text);
     }
     boolean hasText = !record.getField(Field.DATE_TEXT).isEmpty();
@@ -149,7 +173,8 @@ final class EadDescription {
         XmlElement first = isRange ? date.getChild("fromdate") : date;
         XmlElement last = isRange ? date.getChild("todate") : date;
         record.addDate(
-            CatalogDates.parseRange(readBound(first, "notbefore"), readBound(last, "notafter")));
+            CatalogDates.parseRange(readBound(first, "notbefore"), readBound(last, "notafter")),
+            date.getText());
         if (!hasText) {
           record.addText(
               Field.DATE_TEXT,

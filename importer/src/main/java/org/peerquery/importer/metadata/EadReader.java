@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.RecordTable.Field;
+import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.importer.xml.XmlElement;
 import org.peerquery.importer.xml.XmlReader;
 
@@ -28,6 +29,7 @@ final class EadReader {
     String id = "";
     int writtenPartCount = -1;
     int childCount;
+    boolean isDraft;
 
     OpenUnit(@Nullable OpenUnit parent, XmlElement startTag) {
       this.parent = parent;
@@ -39,10 +41,12 @@ final class EadReader {
   private final XmlReader reader;
   private final RecordWriter writer;
   private final String fileName;
+  private final ImportNotes notes;
   private String findingAidId = "";
   private String findingAidUrl = "";
 
-  EadReader(XmlReader reader, RecordWriter writer, String fileName) {
+  EadReader(XmlReader reader, RecordWriter writer, String fileName, ImportNotes notes) {
+    this.notes = notes;
     this.reader = reader;
     this.writer = writer;
     this.fileName = fileName;
@@ -67,7 +71,11 @@ final class EadReader {
   private void readUnit(@Nullable OpenUnit parent) throws SQLException {
     OpenUnit unit = new OpenUnit(parent, reader.getStartTag());
     readContent(unit, true);
-    if (unit.element.content().size() > unit.writtenPartCount) {
+    if (unit.isDraft) {
+      if (parent != null) {
+        parent.childCount--;
+      }
+    } else if (unit.element.content().size() > unit.writtenPartCount) {
       writeUnit(unit);
     }
   }
@@ -76,7 +84,9 @@ final class EadReader {
   private void readContent(OpenUnit unit, boolean describesUnit) throws SQLException {
     while (reader.nextChild()) {
       String name = reader.getName();
-      if (COMPONENT_LISTS.contains(name)) {
+      if (unit.isDraft) {
+        reader.skipElement();
+      } else if (COMPONENT_LISTS.contains(name)) {
         readContent(unit, false);
       } else if (COMPONENT_NAME.matcher(name).matches()) {
         if (unit.id.isEmpty()) {
@@ -84,10 +94,23 @@ final class EadReader {
         }
         readUnit(unit);
       } else if (describesUnit && EadDescription.PART_NAMES.contains(name)) {
-        unit.element.content().add(reader.readElement());
+        addPart(unit, reader.readElement());
       } else {
         reader.skipElement();
       }
+    }
+  }
+
+  private void addPart(OpenUnit unit, XmlElement part) {
+    unit.element.content().add(part);
+    if (EadDescription.marksDraft(part)) {
+      if (!unit.id.isEmpty()) {
+        throw reader.createError(
+            "the status Draft follows the unit's components. Mark the unit with audience=\"internal\".");
+      }
+      unit.isDraft = true;
+      notes.addWithdrawal(
+          "drafts that were omitted with their components", reader.formatLocation());
     }
   }
 

@@ -40,13 +40,25 @@ final class MarcDescription {
   private static final Pattern TRAILING_PUNCTUATION =
       Pattern.compile("(?: ?[,:;/=]|(?<=[\\p{L}\\d)\\]]{3})\\.)$");
 
+  private static final Pattern STATUS_AND_TYPE = Pattern.compile("[acdnp][a-z]");
+
+  /** The marks around an article that sorting skips. */
+  private static final Pattern NON_SORTING_PART =
+      Pattern.compile("<<([^<>]*)>>|[\u0088\u0089\u0098\u009C]");
+
   private final XmlElement element;
   private final String leader;
   private final CatalogRecord record = new CatalogRecord();
 
   MarcDescription(XmlElement element) {
     this.element = element;
-    this.leader = padText(element.getChild("leader").getOwnText());
+    this.leader = padText(alignLeader(element.getChild("leader").getOwnText()));
+  }
+
+  /** An editor may indent a leader, or trim the blanks that stand for its length. */
+  private static String alignLeader(String text) {
+    String leader = text.stripLeading();
+    return STATUS_AND_TYPE.matcher(leader).lookingAt() ? " ".repeat(STATUS_INDEX) + leader : leader;
   }
 
   static boolean isMarc(XmlElement element) {
@@ -56,6 +68,34 @@ final class MarcDescription {
 
   boolean isDeleted() {
     return leader.charAt(STATUS_INDEX) == 'd';
+  }
+
+  /** Koha and FOLIO export the records that their own catalogs hide, with these flags. */
+  boolean isSuppressed() {
+    for (XmlElement field : element.listChildren("datafield")) {
+      String code =
+          switch (field.getAttribute("tag")) {
+            case "942" -> "n";
+            case "999" -> field.getAttribute("ind1").equals("f") ? "t" : "";
+            default -> "";
+          };
+      if (!code.isEmpty() && joinSubfields(field, code, " ").matches("1|true")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The day on which a record was entered distinguishes those of two catalogs with one number. */
+  RecordVersion getVersion() {
+    return new RecordVersion(
+        padText(readControlField("008")).substring(0, "yymmdd".length()),
+        readControlField("005").strip(),
+        isDeleted() || isSuppressed()
+            ? RecordVersion.Status.DELETED
+            : "acp".indexOf(leader.charAt(STATUS_INDEX)) >= 0
+                ? RecordVersion.Status.CORRECTED
+                : RecordVersion.Status.NEW);
   }
 
   boolean isBibliographic() {
@@ -81,13 +121,24 @@ final class MarcDescription {
     String fixed = padText(readControlField("008"));
     DatePeriod date =
         parseFixedDate(fixed.charAt(6), fixed.substring(7, 11), fixed.substring(11, 15));
-    record.addDate(
-        date != null ? date : CatalogDates.parseDisplayDate(record.getField(Field.DATE_TEXT)));
+    String dateText = record.getField(Field.DATE_TEXT);
+    record.addDate(date, "");
+    // With the type k, the field has only the years of the bulk of a collection.
+    if (date == null || fixed.charAt(6) == 'k') {
+      record.addDate(CatalogDates.parseCataloguedDate(dateText), dateText);
+    }
     String language = fixed.substring(35, 38);
     record.setDefault(
         Field.LANGUAGE, language.chars().allMatch(Character::isLetter) ? language : "");
     record.setDefault(Field.IDENTIFIER, readControlField("001").strip());
+    record.replaceTexts(MarcDescription::removeSortingMarks);
     return record;
+  }
+
+  private static String removeSortingMarks(String text) {
+    return text.chars().anyMatch(character -> character == '<' || Character.isISOControl(character))
+        ? NON_SORTING_PART.matcher(text).replaceAll("$1")
+        : text;
   }
 
   private void addField(XmlElement field) {
@@ -135,13 +186,12 @@ final class MarcDescription {
     if (role.isEmpty()) {
       role = readValue(field, "4");
     }
-    String authority = "";
-    for (XmlElement subfield : field.listChildren("subfield")) {
-      if (List.of("0", "1").contains(subfield.getAttribute("code"))
-          && !authority.startsWith("http")) {
-        authority = AuthorityIds.normalizeId("", subfield.getText());
-      }
-    }
+    String authority =
+        AuthorityIds.chooseId(
+            field.listChildren("subfield").stream()
+                .filter(subfield -> List.of("0", "1").contains(subfield.getAttribute("code")))
+                .map(XmlElement::getText)
+                .toList());
     record.addHeading(
         kind,
         role.isEmpty() ? defaultRole : role,

@@ -1,17 +1,21 @@
 package org.peerquery.importer.metadata;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.RecordTable.Field;
 import org.peerquery.importer.xml.ImportNotes;
@@ -25,21 +29,51 @@ public final class MetadataImporter {
    * What a harvester needs of one OAI-PMH response.
    *
    * @param resumptionToken empty on the last page
+   * @param requestedToken the token that the response says it answers, or an empty string
    * @param identifierHash of the records' identifiers
+   * @param recordCount includes the deleted records
+   * @param listSize the attribute {@code completeListSize}, or 0
    * @param hasNoMatch whether the response is the error {@code noRecordsMatch}
    */
   record OaiPage(
-      String responseDate, String resumptionToken, int identifierHash, boolean hasNoMatch) {}
+      String responseDate,
+      String resumptionToken,
+      String requestedToken,
+      long identifierHash,
+      int recordCount,
+      long listSize,
+      boolean hasNoMatch) {}
+
+  /** What one pass over the files tells the next. */
+  public static final class IdPlans {
+    private final Map<RecordTable, RecordIdPlan> plans = new EnumMap<>(RecordTable.class);
+
+    private RecordIdPlan getPlan(RecordTable table) {
+      return plans.computeIfAbsent(table, RecordIdPlan::new);
+    }
+  }
 
   private static final String FORMAT_LIST =
       "Import EAD, CMIF, MARCXML or OAI-PMH responses with Dublin Core, or export the records as CSV.";
 
+  private static final Pattern DEFAULT_IDENTIFIER =
+      Pattern.compile("oai:([^:.]*|localhost[^:]*|127\\.0\\.0\\.1):");
+
   private final Connection connection;
   private final ImportNotes notes;
   private final Map<RecordTable, RecordWriter> writers = new EnumMap<>(RecordTable.class);
+  private final IdPlans idPlans;
+  private final SavedPages savedPages = new SavedPages();
+  private final List<String> emptyFiles = new ArrayList<>();
 
-  public MetadataImporter(Connection connection, ImportNotes notes) {
+  /** Whether records come from files, in any order, and not from an endpoint, in order of time. */
+  private boolean readsFiles;
+
+  private long deletionCount;
+
+  public MetadataImporter(Connection connection, IdPlans idPlans, ImportNotes notes) {
     this.connection = connection;
+    this.idPlans = idPlans;
     this.notes = notes;
   }
 
@@ -55,10 +89,52 @@ public final class MetadataImporter {
   /** {@code progress} receives the number of bytes read. */
   public void importFile(Path file, LongConsumer progress) throws IOException, SQLException {
     InputStream input = new ProgressStream(Files.newInputStream(file), progress);
+    readsFiles = true;
+    long entryCount = countEntries();
     try (XmlReader reader = new XmlReader(input, file.toString(), notes)) {
-      readRoot(reader, String.valueOf(file.getFileName()).replaceFirst("\\.\\w+$", ""));
+      readRoot(reader, file);
       reader.readToEnd();
     }
+    if (countEntries() == entryCount) {
+      emptyFiles.add(String.valueOf(file.getFileName()));
+    }
+  }
+
+  private long countEntries() {
+    return notes.getWithdrawalCount()
+        + writers.values().stream().mapToLong(RecordWriter::getEntryCount).sum();
+  }
+
+  /** Returns the number of records that the endpoint has listed as deleted. */
+  public long getDeletionCount() {
+    return deletionCount;
+  }
+
+  /** Notes the files that have no record or lack their next page, and returns their names. */
+  public List<String> reportIncompleteFiles() {
+    List<String> files = new ArrayList<>(emptyFiles);
+    emptyFiles.forEach(file -> notes.addNote("XML files without a record of a known format", file));
+    for (String file : savedPages.listFilesWithoutNextPage()) {
+      notes.addNote("OAI-PMH responses whose next page is in no file", file);
+      files.add(file);
+    }
+    return files;
+  }
+
+  /**
+   * Returns whether the files must be read again, with the same {@link IdPlans}. {@code previous}
+   * is the last catalog, which has {@code previousTables}.
+   */
+  public boolean planIds(@Nullable Connection previous, Set<RecordTable> previousTables)
+      throws SQLException {
+    boolean hasChanged = false;
+    for (RecordTable table : writers.keySet()) {
+      hasChanged |=
+          idPlans
+              .getPlan(table)
+              .updatePlan(connection, previousTables.contains(table) ? previous : null);
+    }
+    return hasChanged;
   }
 
   /** Returns the number of rows by table. A snapshot has its own indexes, and needs none here. */
@@ -78,13 +154,14 @@ public final class MetadataImporter {
   private RecordWriter getWriter(RecordTable table) throws SQLException {
     RecordWriter writer = writers.get(table);
     if (writer == null) {
-      writer = new RecordWriter(connection, table, notes);
+      writer = new RecordWriter(connection, table, idPlans.getPlan(table), notes);
       writers.put(table, writer);
     }
     return writer;
   }
 
-  private void readRoot(XmlReader reader, String fileName) throws SQLException {
+  private void readRoot(XmlReader reader, Path file) throws SQLException {
+    String fileName = String.valueOf(file.getFileName());
     String name = reader.getName();
     RecordWriter writer =
         getWriter(
@@ -101,13 +178,11 @@ public final class MetadataImporter {
       return;
     }
     switch (name) {
-      case "ead" -> new EadReader(reader, writer, fileName).readFindingAid();
-      case "TEI", "teiCorpus" -> {
-        if (new CmifReader(reader, writer).readLetters() == 0) {
-          notes.addNote("TEI files without a correspDesc", fileName);
-        }
-      }
-      case "OAI-PMH" -> readOaiResponse(reader);
+      case "ead" ->
+          new EadReader(reader, writer, fileName.replaceFirst("\\.\\w+$", ""), notes)
+              .readFindingAid();
+      case "TEI", "teiCorpus" -> new CmifReader(reader, writer).readLetters();
+      case "OAI-PMH" -> savedPages.addPage(fileName, readOaiResponse(reader));
       case "collection" -> {
         while (reader.nextChild()) {
           readFileRecord(reader, writer);
@@ -121,15 +196,16 @@ public final class MetadataImporter {
     XmlElement element = reader.readElement();
     // Harvesters save each record of a response in a file of its own.
     if (!element.listChildren("header").isEmpty()) {
-      applyOaiRecord(reader, element);
+      applyOaiRecord(reader, element, "", "");
       return;
     }
     CatalogRecord record = describeRecord(reader, element);
-    if (record != null) {
-      String id =
-          element.name().equals("dc")
-              ? element.getChild("identifier").getText()
-              : new MarcDescription(element).getId();
+    MarcDescription marc = new MarcDescription(element);
+    String id =
+        element.name().equals("dc") ? element.getChild("identifier").getText() : marc.getId();
+    if (MarcDescription.isMarc(element) && marc.isBibliographic() && !id.isEmpty()) {
+      writer.addVersion(id, record, marc.getVersion());
+    } else if (record != null) {
       writer.addRecord(id.isEmpty() ? record.computeId() : id, record);
     }
   }
@@ -149,8 +225,12 @@ public final class MetadataImporter {
     }
     MarcDescription description = new MarcDescription(element);
     if (description.isDeleted() || !description.isBibliographic()) {
-      notes.addNote(
+      notes.addWithdrawal(
           "deleted, authority or holdings records that were omitted", reader.formatLocation());
+      return null;
+    }
+    if (description.isSuppressed()) {
+      notes.addWithdrawal("suppressed records that were omitted", reader.formatLocation());
       return null;
     }
     CatalogRecord record = description.describeRecord();
@@ -164,14 +244,18 @@ public final class MetadataImporter {
   /** Consumes an {@code OAI-PMH} element, and applies its records and deletions in order. */
   OaiPage readOaiResponse(XmlReader reader) throws SQLException {
     String responseDate = "";
-    String token = "";
-    int identifierHash = 0;
+    XmlElement request = XmlElement.EMPTY;
+    XmlElement token = XmlElement.EMPTY;
+    long identifierHash = 0;
+    int recordCount = 0;
     boolean hasResult = false;
     boolean hasNoMatch = false;
     while (reader.nextChild()) {
       String name = reader.getName();
       switch (name) {
         case "responseDate" -> responseDate = reader.readElement().getText();
+        case "request" -> request = reader.readElement();
+        case "resumptionToken" -> token = reader.readElement();
         case "error" -> {
           XmlElement error = reader.readElement();
           if (!error.getAttribute("code").equals("noRecordsMatch")) {
@@ -186,9 +270,11 @@ public final class MetadataImporter {
           while (reader.nextChild()) {
             XmlElement child = reader.readElement();
             if (child.name().equals("resumptionToken")) {
-              token = child.getOwnText().strip();
+              token = child;
             } else if (child.name().equals("record")) {
-              identifierHash = 31 * identifierHash + applyOaiRecord(reader, child).hashCode();
+              String id = applyOaiRecord(reader, child, request.getText(), responseDate);
+              identifierHash = Hashing.xxh3_64().hashCharsToLong(identifierHash + id);
+              recordCount++;
             }
           }
         }
@@ -199,23 +285,55 @@ public final class MetadataImporter {
       throw reader.createError(
           "the OAI-PMH response has no records. Use the verb ListRecords or GetRecord.");
     }
-    return new OaiPage(responseDate, token, identifierHash, hasNoMatch);
+    String listSize = token.getAttribute("completeListSize");
+    return new OaiPage(
+        responseDate,
+        token.getOwnText().strip(),
+        request.getAttribute("resumptionToken"),
+        identifierHash,
+        recordCount,
+        listSize.matches("\\d{1,18}") ? Long.parseLong(listSize) : 0,
+        hasNoMatch);
   }
 
-  /** Returns the record's identifier. */
-  private String applyOaiRecord(XmlReader reader, XmlElement element) throws SQLException {
+  /** Returns the record's identifier. {@code baseUrl} and {@code responseDate} may be empty. */
+  private String applyOaiRecord(
+      XmlReader reader, XmlElement element, String baseUrl, String responseDate)
+      throws SQLException {
     XmlElement header = element.getChild("header");
     String id = header.getChild("identifier").getText();
     if (id.isEmpty()) {
       throw reader.createError("the OAI-PMH record has no identifier in its header.");
     }
     List<XmlElement> metadata = element.getChild("metadata").listChildren();
+    boolean isDeleted = header.getAttribute("status").equals("deleted");
+    if (!isDeleted && metadata.isEmpty()) {
+      notes.addNote("OAI-PMH records without metadata, which were omitted", "`" + id + "`");
+    }
     CatalogRecord record =
-        header.getAttribute("status").equals("deleted") || metadata.isEmpty()
-            ? null
-            : describeRecord(reader, metadata.getFirst());
+        isDeleted || metadata.isEmpty() ? null : describeRecord(reader, metadata.getFirst());
     RecordWriter writer = getWriter(RecordTable.RECORD);
-    if (record == null) {
+    if (readsFiles) {
+      // Of two entries with equal times, a deletion wins, and else the later one.
+      String timestamp =
+          String.join(
+              " ",
+              header.getChild("datestamp").getText(),
+              responseDate,
+              record == null ? "1" : "0",
+              HexFormat.of().toHexDigits(writer.getEntryCount()));
+      writer.addVersion(
+          id,
+          record,
+          new RecordVersion(
+              // An identifier names its repository, unless that has kept its software's default.
+              DEFAULT_IDENTIFIER.matcher(id).lookingAt() || !id.startsWith("oai:")
+                  ? baseUrl.replaceAll("^https?://|\\?.*", "")
+                  : "",
+              timestamp,
+              record == null ? RecordVersion.Status.DELETED : RecordVersion.Status.NEW));
+    } else if (record == null) {
+      deletionCount += isDeleted || !metadata.isEmpty() ? 1 : 0;
       writer.deleteRecord(id);
     } else {
       writer.replaceRecord(id, record);

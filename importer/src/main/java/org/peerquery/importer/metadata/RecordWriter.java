@@ -10,10 +10,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.CatalogRecord.Heading;
 import org.peerquery.importer.metadata.RecordTable.Field;
 import org.peerquery.importer.metadata.RecordTable.HeadingKind;
 import org.peerquery.importer.xml.ImportNotes;
+import org.peerquery.model.DatePeriod;
 
 /** Writes records into one {@link RecordTable}. Closing the connection frees its statements. */
 final class RecordWriter {
@@ -26,10 +28,16 @@ final class RecordWriter {
       new EnumMap<>(HeadingKind.class);
   private final PreparedStatement recordDelete;
   private final List<PreparedStatement> headingDeletes = new ArrayList<>();
+  private final RecordIdPlan plan;
+  private final PreparedStatement entryLog;
   private boolean hasReferenceIndexes;
+  private long entryCount;
 
   /** Creates the tables that are missing. */
-  RecordWriter(Connection connection, RecordTable table, ImportNotes notes) throws SQLException {
+  RecordWriter(Connection connection, RecordTable table, RecordIdPlan plan, ImportNotes notes)
+      throws SQLException {
+    this.plan = plan;
+    this.entryLog = plan.createLog(connection);
     this.connection = connection;
     this.table = table;
     this.notes = notes;
@@ -61,7 +69,33 @@ final class RecordWriter {
 
   /** Returns the stored id, which is {@code id} with a suffix such as {@code ~2} if it is taken. */
   String addRecord(String id, CatalogRecord record) throws SQLException {
-    String storedId = id;
+    return addVersion(id, record, RecordVersion.NONE);
+  }
+
+  /** {@code record} is null for a deletion. Returns the stored id, which is empty if omitted. */
+  String addVersion(String id, @Nullable CatalogRecord record, RecordVersion version)
+      throws SQLException {
+    entryCount++;
+    String storedId = plan.takeId(id);
+    if (record == null) {
+      storedId = RecordIdPlan.OMITTED;
+    } else if (storedId.equals(RecordIdPlan.OMITTED)) {
+      notes.addNote("records that a later version replaces or deletes", "`" + id + "`");
+    } else {
+      storedId = insertNumberedRecord(id, storedId, record);
+    }
+    plan.logEntry(entryLog, id, storedId, version);
+    return storedId;
+  }
+
+  /** Returns the number of records and deletions that were added. */
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  private String insertNumberedRecord(String id, String plannedId, CatalogRecord record)
+      throws SQLException {
+    String storedId = plannedId;
     while (!insertRecord(storedId, record)) {
       repetitionUpdate.setString(1, id);
       try (ResultSet result = repetitionUpdate.executeQuery()) {
@@ -71,7 +105,7 @@ final class RecordWriter {
     }
     if (!storedId.equals(id)) {
       notes.addNote(
-          "records that repeat another's id or description, and are numbered in file order",
+          "records that repeat another's id or description, and are numbered",
           "`" + storedId + "`");
     }
     return storedId;
@@ -119,10 +153,11 @@ final class RecordWriter {
 
   /** Returns false, and writes nothing, if {@code id} is taken. */
   private boolean insertRecord(String id, CatalogRecord record) throws SQLException {
+    DatePeriod date = record.getDate();
     recordInsert.setString(1, id);
     recordInsert.setString(2, record.parentId);
     recordInsert.setObject(3, record.position);
-    recordInsert.setString(4, record.date == null ? null : record.date.formatPeriod());
+    recordInsert.setString(4, date == null ? null : date.formatPeriod());
     int parameterIndex = RecordTable.LEADING_COLUMN_COUNT;
     for (Field field : Field.values()) {
       bindText(recordInsert, ++parameterIndex, record.getField(field));
@@ -131,7 +166,7 @@ final class RecordWriter {
       return false;
     }
     String dateText = record.getField(Field.DATE_TEXT);
-    if (record.date == null && dateText.chars().anyMatch(Character::isDigit)) {
+    if (date == null && dateText.chars().anyMatch(Character::isDigit)) {
       notes.addNote("dates that are no period, and are only in date_text", "`" + dateText + "`");
     }
     for (Heading heading : record.headings) {

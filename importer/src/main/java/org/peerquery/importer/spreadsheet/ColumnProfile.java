@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.PeriodCounter;
 import org.peerquery.model.ValueType;
@@ -30,6 +31,16 @@ final class ColumnProfile {
 
   /** Finds the names that make an integer column local. */
   private static final Pattern KEY_NAME = Pattern.compile("[._]id$");
+
+  private static final Pattern YEAR = Pattern.compile("(1\\d|20)\\d\\d([.,]0)?");
+
+  /** Finds the names of columns in which {@code 3.11.1945} is more likely a shelfmark. */
+  private static final Pattern IDENTIFIER_NAME =
+      Pattern.compile(
+          "shelf|signatur|accession|inventa|inventory|number|nummer|num[eé]ro|identifier|reference|segnatura"
+              + "|(^|_)(id|no|nr|ref|sign?|inv|call|code|cote)(_|$)");
+
+  private static final Pattern DATE_NAME = Pattern.compile("dat[aeu]|(^|_)(on|at|am)$");
 
   private record Cell(long line, String text) {
     String formatExcerpt() {
@@ -58,24 +69,26 @@ final class ColumnProfile {
   private @Nullable Cell firstInScientificNotation;
   private @Nullable Cell lastCell;
 
-  /** The formats of a type that a refresh keeps. Empty for another column. */
-  private final List<CellFormat> keptFormats;
+  /** Null unless a refresh keeps the column's type, and that is not text. */
+  private final @Nullable KeptFormat keptFormat;
 
+  private final boolean hasIdentifierName;
+  private boolean hasOnlyYears = true;
   private @Nullable Cell firstInvalid;
   private long invalidCount;
   private long cellCount;
 
-  /**
-   * {@code name} is {@code table.column}. With {@code isTypeKept}, {@code declaredType} is that of
-   * the last import, and a few cells may be invalid.
-   */
+  /** {@code name} is {@code table.column}. A few cells of a {@code kept} column may be invalid. */
   ColumnProfile(
       String name,
-      @Nullable ValueType declaredType,
-      boolean isTypeKept,
+      @Nullable ValueType optionType,
+      KeptTable.@Nullable Column kept,
       List<CellFormat> allFormats) {
     this.name = name;
-    this.declaredType = declaredType;
+    this.declaredType = kept != null ? kept.type() : optionType;
+    String columnName = name.substring(name.indexOf('.') + 1);
+    this.hasIdentifierName =
+        IDENTIFIER_NAME.matcher(columnName).find() && !DATE_NAME.matcher(columnName).find();
     this.allFormats = allFormats;
     // A decimal column would be shared, and so join neither its parent nor only within its archive.
     boolean expectsIntegers = declaredType == ValueType.INTEGER || KEY_NAME.matcher(name).find();
@@ -91,7 +104,11 @@ final class ColumnProfile {
                                 ? format.allowZeroFraction()
                                 : format)
                     .toList());
-    this.keptFormats = isTypeKept ? List.copyOf(formats) : List.of();
+    this.keptFormat =
+        kept == null || formats.isEmpty() ? null : new KeptFormat(kept, List.copyOf(formats));
+    if (kept != null) {
+      formats.clear();
+    }
   }
 
   void addCell(long line, String text) {
@@ -100,11 +117,8 @@ final class ColumnProfile {
     }
     Cell cell = new Cell(line, text);
     cellCount++;
-    if (!keptFormats.isEmpty() && !hasFormat(formats, text) && !hasFormat(keptFormats, text)) {
-      if (invalidCount++ == 0) {
-        firstInvalid = cell;
-      }
-      return;
+    if (keptFormat != null) {
+      keptFormat.addCell(text);
     }
     lastCell = cell;
     if (sample.size() < SAMPLE_SIZE) {
@@ -122,6 +136,7 @@ final class ColumnProfile {
       return;
     }
     recordZeroFraction(cell);
+    hasOnlyYears = hasOnlyYears && YEAR.matcher(text).matches();
     List<Object> values = new ArrayList<>();
     for (Iterator<CellFormat> iterator = formats.iterator(); iterator.hasNext(); ) {
       CellFormat format = iterator.next();
@@ -145,18 +160,44 @@ final class ColumnProfile {
     }
   }
 
-  private static boolean hasFormat(List<CellFormat> candidates, String text) {
-    return candidates.stream().anyMatch(format -> format.parser().apply(text) != null);
+  /** Counts a cell that the chosen format does not read. */
+  void addInvalidCell(long line, String text) {
+    if (invalidCount++ == 0) {
+      firstInvalid = new Cell(line, text);
+    }
   }
 
-  /** Returns what a refresh could not read in this column, if anything. */
-  Optional<String> describeInvalidCells() {
-    return firstInvalid == null || declaredType == null
-        ? Optional.empty()
-        : Optional.of(
-            "cells of %s that are no valid %s, and read as NULL: %d, such as %s"
-                .formatted(
-                    name, declaredType.getWireName(), invalidCount, firstInvalid.formatExcerpt()));
+  /** Notes what a refresh could not read in this column, or throws if that is most of it. */
+  void reportInvalidCells(CsvFile file, ImportNotes notes) {
+    if (firstInvalid == null || declaredType == null) {
+      return;
+    }
+    String message =
+        "cells of %s that are no valid %s, and read as NULL: %d, such as %s"
+            .formatted(
+                name, declaredType.getWireName(), invalidCount, firstInvalid.formatExcerpt());
+    if (invalidCount > 1 && 2 * invalidCount > cellCount) {
+      throw file.getParser()
+          .createError(
+              "%s. That is most of the column. Correct them, or set date_format or decimal_separator in `source`. %s"
+                  .formatted(message, KeptLayout.REMEDY));
+    }
+    notes.addMessage(message);
+  }
+
+  /** Returns what the next refresh keeps of this column, which {@code format} reads. */
+  KeptTable.Column describeColumn(String columnName, String header, CellFormat format) {
+    return keptFormat != null
+        ? keptFormat.describeColumn(header)
+        : new KeptTable.Column(
+            columnName,
+            format.type(),
+            header,
+            formats.stream()
+                .filter(other -> other.type() == format.type())
+                .map(CellFormat::option)
+                .toList(),
+            declaredType != null);
   }
 
   private void recordPeriod(Cell cell) {
@@ -196,24 +237,19 @@ final class ColumnProfile {
   }
 
   private void recordPossibleIdentifier(CellFormat format, Cell cell) {
-    if (declaredType == null && format.mayBeIdentifier().test(cell.text())) {
+    if (declaredType == null
+        && (format.mayBeIdentifier().test(cell.text())
+            || (hasIdentifierName
+                && format.type() == ValueType.DATE
+                && !DatePeriod.isIsoPeriod(cell.text())))) {
       possibleIdentifiers.putIfAbsent(format, cell);
     }
   }
 
   /** Throws if the cells contradict the declared type, or can be read in two ways. */
   CellFormat chooseFormat(CsvFile file) {
-    if (invalidCount > 1 && 2 * invalidCount > cellCount) {
-      throw file.getParser()
-          .createError(
-              "%s. That is most of the column. Correct them. %s"
-                  .formatted(describeInvalidCells().orElseThrow(), KeptLayout.REMEDY));
-    }
-    if (!keptFormats.isEmpty() && firstRejected != null) {
-      throw file.createError(
-          firstRejected.line(),
-          "`%s` in %s has another format than the cells above it. Use one format in the column."
-              .formatted(firstRejected.text(), name));
+    if (keptFormat != null) {
+      return keptFormat.chooseFormat(file, name);
     }
     if (declaredType != null && firstRejected != null) {
       throw file.createError(
@@ -237,7 +273,11 @@ final class ColumnProfile {
                 .formatted(cell.text(), name, formats.getFirst().option(), other.option(), name));
       }
     }
-    return checkNoIdentifier(file, formats.getFirst());
+    CellFormat format = checkNoIdentifier(file, formats.getFirst());
+    // Programs write a column of years with gaps as floats, and OVERLAPS reads no decimal.
+    return declaredType == null && format.type() == ValueType.DECIMAL && hasOnlyYears
+        ? allFormats.getFirst().allowZeroFraction()
+        : format;
   }
 
   private CellFormat checkNoIdentifier(CsvFile file, CellFormat format) {

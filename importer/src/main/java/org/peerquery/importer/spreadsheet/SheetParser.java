@@ -119,6 +119,10 @@ final class SheetParser implements RowParser {
           cells.add("");
         }
         cells.add(text);
+      } else if (isNewRow
+          && cell.getChild("v").getOwnText().equals("0")
+          && cell.getAttribute("t").matches("n?")) {
+        notes.addNote("dates with the number 0, which are NULL", getOrigin() + ", line " + line);
       } else if (isNewRow && lacksResult(cell)) {
         notes.addNote(
             "cells with an error or a formula without a saved result, which are NULL",

@@ -5,21 +5,23 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.xml.ImportNotes;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
-import org.peerquery.model.Values;
 import org.peerquery.storage.config.ImportOptions;
 
 /**
@@ -47,7 +49,7 @@ public final class SpreadsheetImporter {
   private final ImportNotes notes;
   private final DoubleConsumer progress;
   private final Map<String, ValueType> unusedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final Map<String, RowParser> inputsByName = new LinkedHashMap<>();
+  private final List<TableInput> inputs = new ArrayList<>();
   private double totalBytes = 1;
   private long finishedBytes;
 
@@ -68,9 +70,11 @@ public final class SpreadsheetImporter {
     Set<String> missingSheets = new LinkedHashSet<>(options.sheets());
     try {
       for (Path file : files) {
-        String fileName = String.valueOf(file.getFileName()).replaceFirst("\\.\\w+$", "");
+        String fileName = String.valueOf(file.getFileName());
+        String title = fileName.replaceFirst("\\.\\w+$", "");
         if (!FormatCheck.isWorkbook(file)) {
-          addInput(fileName, new CsvParser(file, options));
+          addInput(
+              title, new KeptTable.Origin(fileName, ""), Set.of(), new CsvParser(file, options));
           continue;
         }
         workbooks.add(new Workbook(file, notes));
@@ -78,7 +82,11 @@ public final class SpreadsheetImporter {
             workbooks.getLast().listSheets(options.sheets(), temporaryDirectory);
         sheets.forEach(sheet -> missingSheets.remove(sheet.getName()));
         for (SheetParser sheet : sheets) {
-          addInput(sheets.size() == 1 ? fileName : sheet.getName(), sheet);
+          addInput(
+              sheets.size() == 1 ? title : sheet.getName(),
+              new KeptTable.Origin(fileName, sheet.getName()),
+              workbooks.getLast().getSheetNames(),
+              sheet);
         }
       }
       if (!missingSheets.isEmpty()) {
@@ -87,10 +95,16 @@ public final class SpreadsheetImporter {
             "--sheet names no sheet with a value: " + missingSheets + ".");
       }
       List<ImportedTable> tables = new ArrayList<>();
-      for (Map.Entry<String, RowParser> input : inputsByName.entrySet()) {
-        tables.add(importTable(connection, input.getKey(), input.getValue()));
+      Map<TableInput, KeptTable> keptTables = keptLayout.claimTables(inputs);
+      checkDistinctNames(inputs.stream().filter(input -> !keptTables.containsKey(input)).toList());
+      Set<String> usedNames = new HashSet<>();
+      keptTables.values().forEach(table -> usedNames.add(table.name()));
+      for (TableInput input : inputs) {
+        KeptTable kept = keptTables.get(input);
+        String name =
+            kept != null ? kept.name() : TableInput.takeName(input.defaultName(), usedNames);
+        tables.add(importTable(connection, name, input, kept));
       }
-      keptLayout.checkAllClaimed();
       checkTypesUsed(tables);
       return tables;
     } finally {
@@ -100,15 +114,31 @@ public final class SpreadsheetImporter {
     }
   }
 
-  private void addInput(String title, RowParser parser) throws IOException {
+  private void addInput(
+      String title, KeptTable.Origin origin, Set<String> sheetNames, RowParser parser)
+      throws IOException, SQLException {
     totalBytes += (double) PASS_COUNT * parser.getByteCount();
-    String name = toIdentifier(title, "sheet");
-    RowParser other = inputsByName.put(name, parser);
-    if (other != null) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          "%s and %s would both become the table %s. Rename one."
-              .formatted(other.getOrigin(), parser.getOrigin(), name));
+    inputs.add(
+        new TableInput(
+            TableInput.toIdentifier(title, "sheet"),
+            origin,
+            sheetNames,
+            new CsvFile(parser, options)));
+  }
+
+  private static void checkDistinctNames(List<TableInput> newInputs) {
+    Map<String, TableInput> inputsByName = new HashMap<>();
+    for (TableInput input : newInputs) {
+      TableInput other = inputsByName.put(input.defaultName(), input);
+      if (other != null) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_REQUEST,
+            "%s and %s would both become the table %s. Rename one."
+                .formatted(
+                    other.file().getParser().getOrigin(),
+                    input.file().getParser().getOrigin(),
+                    input.defaultName()));
+      }
     }
   }
 
@@ -130,13 +160,17 @@ public final class SpreadsheetImporter {
     }
   }
 
-  private ImportedTable importTable(Connection connection, String inputName, RowParser parser)
+  private ImportedTable importTable(
+      Connection connection, String table, TableInput input, @Nullable KeptTable kept)
       throws IOException, SQLException {
-    CsvFile file = new CsvFile(parser, options);
-    List<String> allNames = nameColumns(file);
-    String table = keptLayout.findTableName(inputName, inputsByName.keySet(), allNames);
-    SequencedMap<String, ValueType> keptTypes = keptLayout.claimTable(table);
-    for (String name : keptTypes.keySet()) {
+    CsvFile file = input.file();
+    RowParser parser = file.getParser();
+    List<String> allNames = input.nameColumns(kept);
+    Map<String, KeptTable.Column> keptColumns = new LinkedHashMap<>();
+    if (kept != null) {
+      kept.columns().forEach(column -> keptColumns.put(column.name(), column));
+    }
+    for (String name : keptColumns.keySet()) {
       if (!allNames.contains(name)) {
         throw file.createError(
             file.getHeader().line(),
@@ -144,11 +178,14 @@ public final class SpreadsheetImporter {
                 .formatted(table, name, KeptLayout.REMEDY));
       }
     }
-    List<ColumnProfile> profiles = profileColumns(table, allNames, keptTypes, file);
+    List<ColumnProfile> profiles = profileColumns(table, allNames, keptColumns, file);
     List<String> names = allNames.subList(0, profiles.size());
+    List<String> headers = input.listHeaders().subList(0, profiles.size());
+    if (kept != null) {
+      checkRefresh(kept, file, headers, profiles);
+    }
     List<CellFormat> formats = chooseFormats(profiles, file);
-    profiles.forEach(profile -> profile.describeInvalidCells().ifPresent(notes::addMessage));
-    boolean needsHeaderCheck = file.isHeaderAssumed() && keptTypes.isEmpty();
+    boolean needsHeaderCheck = file.isHeaderAssumed() && kept == null;
     boolean isHeaderUnverified =
         needsHeaderCheck && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
     if (needsHeaderCheck) {
@@ -165,9 +202,21 @@ public final class SpreadsheetImporter {
                             ? profiles.get(column).explainText()
                             : ""))
             .toList();
-    TableLoader loader = new TableLoader(connection, table, names, formats);
-    loader.createTable(keptTypes.keySet());
+    TableLoader loader = new TableLoader(connection, table, names, formats, profiles);
+    loader.createTable(
+        keptColumns.keySet(),
+        KeptTable.formatComment(
+            input.origin(),
+            IntStream.range(0, names.size())
+                .mapToObj(
+                    column ->
+                        profiles
+                            .get(column)
+                            .describeColumn(
+                                names.get(column), headers.get(column), formats.get(column)))
+                .toList()));
     readRows(file, loader::insertRows);
+    profiles.forEach(profile -> profile.reportInvalidCells(file, notes));
     long fileBytes = parser.getByteCount();
     for (int column = 0; column < names.size(); column++) {
       if (profiles.get(column).needsIndex()) {
@@ -185,9 +234,35 @@ public final class SpreadsheetImporter {
         columns);
   }
 
+  /** Refuses an input that has lost all rows, or whose columns only their position tells apart. */
+  private static void checkRefresh(
+      KeptTable kept, CsvFile file, List<String> headers, List<ColumnProfile> profiles) {
+    if (kept.rowCount() > 0 && profiles.stream().allMatch(ColumnProfile::isEmpty)) {
+      throw file.getParser()
+          .createError(
+              "it has no rows, and the table %s has %d. Export it again. To publish none, remove the table from peer.yaml."
+                  .formatted(kept.name(), kept.rowCount()));
+    }
+    for (KeptTable.Column column : kept.columns()) {
+      String header = column.header();
+      long keptCount =
+          kept.columns().stream().filter(other -> Objects.equals(other.header(), header)).count();
+      if (header != null && Collections.frequency(headers, header) > keptCount) {
+        throw file.createError(
+            file.getHeader().line(),
+            "more columns %s than at the last import, so any of them could be %s.%s. Give the new column a name of its own, or remove it. %s"
+                .formatted(
+                    header.isEmpty() ? "have no name" : "are named `" + header + "`",
+                    kept.name(),
+                    column.name(),
+                    KeptLayout.REMEDY));
+      }
+    }
+  }
+
   /** Omits the last columns that have neither a name nor a value. */
   private List<ColumnProfile> profileColumns(
-      String table, List<String> names, Map<String, ValueType> keptTypes, CsvFile file)
+      String table, List<String> names, Map<String, KeptTable.Column> keptColumns, CsvFile file)
       throws IOException, SQLException {
     List<CellFormat> allFormats =
         CellFormat.listFormats(
@@ -197,13 +272,9 @@ public final class SpreadsheetImporter {
     List<ColumnProfile> profiles = new ArrayList<>();
     for (String name : names) {
       String qualifiedName = table + "." + name;
-      ValueType keptType = keptTypes.get(name);
       profiles.add(
           new ColumnProfile(
-              qualifiedName,
-              keptType != null ? keptType : unusedTypes.remove(qualifiedName),
-              keptType != null,
-              allFormats));
+              qualifiedName, unusedTypes.remove(qualifiedName), keptColumns.get(name), allFormats));
     }
     readRows(
         file,
@@ -216,7 +287,7 @@ public final class SpreadsheetImporter {
         });
     while (profiles.size() > file.getHeader().cells().size()
         && profiles.getLast().isEmpty()
-        && !keptTypes.containsKey(names.get(profiles.size() - 1))) {
+        && !keptColumns.containsKey(names.get(profiles.size() - 1))) {
       profiles.removeLast();
     }
     return profiles;
@@ -256,29 +327,5 @@ public final class SpreadsheetImporter {
 
   private void reportProgress(long passBytes) {
     progress.accept((finishedBytes + passBytes) / totalBytes);
-  }
-
-  private static List<String> nameColumns(CsvFile file) {
-    Set<String> names = new LinkedHashSet<>();
-    for (int column = 0; column < file.getMaxColumnCount(); column++) {
-      String base = toIdentifier(file.getColumnName(column), "column_" + (column + 1));
-      String name = base;
-      for (int suffix = 2; !names.add(name); suffix++) {
-        name = base + "_" + suffix;
-      }
-    }
-    return List.copyOf(names);
-  }
-
-  /** Returns a name that needs no quotes in a query, unless it is a reserved word. */
-  private static String toIdentifier(String text, String fallback) {
-    String name =
-        Values.normalizeText(text)
-            .toLowerCase(Locale.ROOT)
-            .replaceAll("[^\\p{L}\\p{M}\\p{Nd}]+", "_")
-            .replaceAll("^_|_$", "");
-    return name.isEmpty()
-        ? fallback
-        : Character.isDigit(name.charAt(0)) || name.startsWith("sqlite_") ? "_" + name : name;
   }
 }

@@ -1,6 +1,7 @@
 package org.peerquery.importer.spreadsheet;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -26,16 +27,23 @@ final class TableLoader {
   /** A statement with many rows opens SQLite's cursor once for all of them. */
   private static final int PARAMETERS_PER_INSERT = 256;
 
-  private static final Pattern NUMERAL = Pattern.compile("[+-]?[\\d.]+([eE][+-]?\\d+)?");
+  /** What SQLite or the peer could convert to a value of the column's type, such as 007 to 7. */
+  private static final Pattern NUMERIC_TEXT = Pattern.compile("[\\d\\s.,:/eETZ+-]+");
 
   private final Connection connection;
   private final String table;
   private final List<String> columnNames;
   private final List<CellFormat> formats;
+  private final List<ColumnProfile> profiles;
   private long rowCount;
 
   TableLoader(
-      Connection connection, String table, List<String> columnNames, List<CellFormat> formats) {
+      Connection connection,
+      String table,
+      List<String> columnNames,
+      List<CellFormat> formats,
+      List<ColumnProfile> profiles) {
+    this.profiles = profiles;
     this.connection = connection;
     this.table = table;
     this.columnNames = columnNames;
@@ -49,7 +57,7 @@ final class TableLoader {
   /**
    * The {@code keptNames} come first, since a record's digest depends on the order of its cells.
    */
-  void createTable(Collection<String> keptNames) throws SQLException {
+  void createTable(Collection<String> keptNames, String comment) throws SQLException {
     String definitions =
         Stream.concat(keptNames.stream(), columnNames.stream())
             .distinct()
@@ -57,7 +65,7 @@ final class TableLoader {
                 name ->
                     "\"" + name + "\" " + formatType(formats.get(columnNames.indexOf(name)).type()))
             .collect(Collectors.joining(", "));
-    executeSql("CREATE TABLE \"%s\" (%s)".formatted(table, definitions));
+    executeSql("CREATE TABLE \"%s\" (%s %s)".formatted(table, comment, definitions));
   }
 
   void insertRows(List<CsvRow> rows) throws SQLException {
@@ -112,8 +120,11 @@ final class TableLoader {
       return null;
     }
     return switch (formats.get(column).parser().apply(cell)) {
-      // The peer reads an invalid cell as NULL, and counts it. SQLite would convert 007 to 7.
-      case null -> NUMERAL.matcher(cell).matches() ? null : cell;
+      // The peer reads an invalid cell as NULL, and counts it. To a view it is not empty.
+      case null -> {
+        profiles.get(column).addInvalidCell(row.line(), cell);
+        yield NUMERIC_TEXT.matcher(cell).matches() ? cell.getBytes(StandardCharsets.UTF_8) : cell;
+      }
       case BigDecimal decimal -> decimal.doubleValue();
       case LocalDate date -> date.toString();
       case Object value -> value;

@@ -27,6 +27,10 @@ final class Workbook implements AutoCloseable {
   /** POI's default of 1% refuses sheets with many equal or empty cells. */
   private static final double MIN_COMPRESSION_RATIO = 0.001;
 
+  /** Each picture is a file in the archive, and POI allows 1,000 by default. */
+  private static final long MAX_FILE_COUNT = 1_000_000;
+
+  private final Set<String> sheetNames = new HashSet<>();
   private final Path file;
   private final ImportNotes notes;
   private final OPCPackage archive;
@@ -36,6 +40,7 @@ final class Workbook implements AutoCloseable {
     this.file = file;
     this.notes = notes;
     ZipSecureFile.setMinInflateRatio(MIN_COMPRESSION_RATIO);
+    ZipSecureFile.setMaxFileCount(MAX_FILE_COUNT);
     try {
       archive = OPCPackage.open(file.toFile(), PackageAccess.READ);
     } catch (OpenXML4JException | OpenXML4JRuntimeException | IllegalArgumentException e) {
@@ -64,9 +69,11 @@ final class Workbook implements AutoCloseable {
               readSharedStrings(reader, temporaryDirectory),
               reader.getStylesTable(),
               Set.of("1", "true")
-                  .contains(settings.getChild("workbookPr").getAttribute("date1904")));
+                  .contains(settings.getChild("workbookPr").getAttribute("date1904")),
+              settings.getChild("fileVersion").getAttribute("appName").equals("Calc"));
       for (XSSFReader.SheetIterator parts = reader.getSheetIterator(); parts.hasNext(); ) {
         parts.next().close();
+        sheetNames.add(parts.getSheetName());
         SheetParser sheet =
             new SheetParser(file, parts.getSheetName(), parts.getSheetPart(), decoder, notes);
         if (!names.isEmpty() && !names.contains(parts.getSheetName())) {
@@ -90,6 +97,11 @@ final class Workbook implements AutoCloseable {
                   : ": none of the sheets " + names + " has a value."));
     }
     return sheets;
+  }
+
+  /** Returns the names of all sheets, once {@link #listSheets} has run. */
+  Set<String> getSheetNames() {
+    return sheetNames;
   }
 
   private SharedStrings readSharedStrings(XSSFReader reader, Path temporaryDirectory)

@@ -12,6 +12,7 @@ public final class ImportNotes {
   private final List<String> messages = new ArrayList<>();
   private final Map<String, Long> countsByKind = new LinkedHashMap<>();
   private final Map<String, String> examplesByKind = new LinkedHashMap<>();
+  private long withdrawalCount;
 
   /** {@code kind} is a plural noun phrase from a fixed set. */
   public void addNote(String kind, String example) {
@@ -22,6 +23,16 @@ public final class ImportNotes {
               ? example.substring(0, MAX_EXAMPLE_LENGTH) + "..."
               : example);
     }
+  }
+
+  /** Notes what the source itself marks as not public. */
+  public void addWithdrawal(String kind, String example) {
+    withdrawalCount++;
+    addNote(kind, example);
+  }
+
+  public long getWithdrawalCount() {
+    return withdrawalCount;
   }
 
   /** Adds a note that has its count already. */

@@ -2,8 +2,11 @@ package org.peerquery.importer.xml;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 
 /**
@@ -14,6 +17,37 @@ import org.peerquery.model.Values;
 public record XmlElement(String name, Map<String, String> attributes, List<Object> content) {
   /** Stands for an absent element. */
   public static final XmlElement EMPTY = new XmlElement("", Map.of(), List.of());
+
+  /** The elements of EAD and TEI that hold whole words, in lower case. */
+  private static final Set<String> PHRASE_NAMES =
+      Set.of(
+          "title",
+          "unitdate",
+          "date",
+          "unitid",
+          "persname",
+          "corpname",
+          "famname",
+          "geogname",
+          "name",
+          "orgname",
+          "placename",
+          "subject",
+          "genreform",
+          "occupation",
+          "function",
+          "language",
+          "extent",
+          "dimensions",
+          "physfacet",
+          "p",
+          "item");
+
+  private static final char FIRST_EAST_ASIAN_CHARACTER = 0x2E80;
+
+  /** The endings that can follow the markup of a name or a number. */
+  private static final Pattern WORD_ENDING =
+      Pattern.compile("(?:e?[nrs]|ens|e|st|nd|rd|th)(?!\\p{L})");
 
   /** Returns the value of the first of {@code names} that has one, or an empty string. */
   public String getAttribute(String... names) {
@@ -98,12 +132,37 @@ public record XmlElement(String name, Map<String, String> attributes, List<Objec
   /** Returns the text of this element and its descendants, in NFC and with single spaces. */
   public String getText() {
     StringBuilder text = new StringBuilder();
-    appendText(text);
+    appendText(text, null);
     return normalizeSpace(text);
   }
 
-  /** Markup within text can lie within a word. Other elements, and empty ones, separate words. */
-  private void appendText(StringBuilder text) {
+  /** Like {@link #getText}, with a space where a name, a title or a date touches another word. */
+  public String getSeparatedText() {
+    StringBuilder text = new StringBuilder();
+    List<Integer> boundaries = new ArrayList<>();
+    appendText(text, boundaries);
+    for (int index : boundaries.reversed()) {
+      if (index > 0
+          && index < text.length()
+          && isSpacedLetter(text.charAt(index - 1))
+          && isSpacedLetter(text.charAt(index))
+          && !WORD_ENDING.matcher(text).region(index, text.length()).lookingAt()) {
+        text.insert(index, ' ');
+      }
+    }
+    return normalizeSpace(text);
+  }
+
+  /** East Asian scripts have no spaces between words. */
+  private static boolean isSpacedLetter(char character) {
+    return Character.isLetterOrDigit(character) && character < FIRST_EAST_ASIAN_CHARACTER;
+  }
+
+  /**
+   * Markup within text can lie within a word. Other elements, and empty ones, separate words.
+   * {@code boundaries} receives the start and end index of each element that holds whole words.
+   */
+  private void appendText(StringBuilder text, @Nullable List<Integer> boundaries) {
     boolean hasText = false;
     for (Object node : content) {
       hasText |= node instanceof String string && !string.isBlank();
@@ -111,11 +170,19 @@ public record XmlElement(String name, Map<String, String> attributes, List<Objec
     for (Object node : content) {
       if (node instanceof XmlElement child) {
         String separator = hasText && !child.content.isEmpty() ? "" : " ";
-        child.appendText(text.append(separator));
+        child.addBoundary(text.append(separator), boundaries);
+        child.appendText(text, boundaries);
+        child.addBoundary(text, boundaries);
         text.append(separator);
       } else {
         text.append((String) node);
       }
+    }
+  }
+
+  private void addBoundary(StringBuilder text, @Nullable List<Integer> boundaries) {
+    if (boundaries != null && PHRASE_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
+      boundaries.add(text.length());
     }
   }
 

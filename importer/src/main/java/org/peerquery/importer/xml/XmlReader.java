@@ -120,7 +120,7 @@ public final class XmlReader implements AutoCloseable {
     for (int index = 0; index < stream.getAttributeCount(); index++) {
       if (removePrefix(stream.getAttributeLocalName(index)).equalsIgnoreCase("audience")
           && stream.getAttributeValue(index).strip().equalsIgnoreCase("internal")) {
-        notes.addNote(
+        notes.addWithdrawal(
             "elements with audience=\"internal\" that were omitted",
             "<" + getName() + "> in " + formatLocation());
         skipElement();
@@ -198,9 +198,20 @@ public final class XmlReader implements AutoCloseable {
 
   private int nextEvent() {
     try {
-      return stream.next();
+      int event = stream.next();
+      if (event == START_ELEMENT && stream.getLocalName().endsWith("include")) {
+        noteInclusion();
+      }
+      return event;
     } catch (XMLStreamException e) {
       throw convertError(e);
+    }
+  }
+
+  private void noteInclusion() {
+    String target = getStartTag().getAttribute("href");
+    if (getName().equals("include") && !target.isEmpty()) {
+      notes.addNote("XInclude files that were not loaded", "`" + target + "` in " + origin);
     }
   }
 

@@ -1,0 +1,61 @@
+package org.peerquery.importer.metadata;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+
+/**
+ * Orders the entries that a source's files have for one id, such as a full export and its updates.
+ *
+ * @param origin distinguishes different records that have one id
+ * @param timestamp sorts by the time of the change, or is empty
+ */
+record RecordVersion(String origin, String timestamp, Status status) {
+  enum Status {
+    NEW,
+    CORRECTED,
+    DELETED
+  }
+
+  /** The version of a record whose format has none. */
+  static final RecordVersion NONE = new RecordVersion("", "", Status.NEW);
+
+  private static final Comparator<RecordVersion> ORDER =
+      Comparator.comparing(RecordVersion::timestamp).thenComparing(RecordVersion::status);
+
+  /** Sorts after each timestamp. */
+  private static final String MAX_TIMESTAMP = "~";
+
+  /**
+   * Returns a test for the {@code versions} that no other has replaced or deleted. A deletion
+   * without a timestamp is final, and one whose origin has no record applies to all origins.
+   */
+  static Predicate<RecordVersion> createCurrentFilter(List<RecordVersion> versions) {
+    Map<String, RecordVersion> latestByOrigin = new HashMap<>();
+    for (RecordVersion version : versions) {
+      if (version.status != Status.DELETED) {
+        latestByOrigin.merge(version.origin, version, BinaryOperator.maxBy(ORDER));
+      }
+    }
+    Set<String> deletedOrigins = new HashSet<>();
+    for (RecordVersion deletion : versions) {
+      if (deletion.status == Status.DELETED) {
+        RecordVersion target = latestByOrigin.get(deletion.origin);
+        String timestamp = deletion.timestamp.isEmpty() ? MAX_TIMESTAMP : deletion.timestamp;
+        for (RecordVersion latest : target == null ? latestByOrigin.values() : List.of(target)) {
+          if (latest.timestamp.compareTo(timestamp) <= 0) {
+            deletedOrigins.add(latest.origin);
+          }
+        }
+      }
+    }
+    return version ->
+        version.equals(latestByOrigin.get(version.origin))
+            && !deletedOrigins.contains(version.origin);
+  }
+}

@@ -1,0 +1,135 @@
+package org.peerquery.importer.spreadsheet;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a column whose type a refresh keeps. A cell has the value that the formats of the last
+ * import give it, or else the only value that any format gives it. A cell with several readings, or
+ * one that may be an identifier, is invalid.
+ */
+final class KeptFormat {
+  private final KeptTable.Column column;
+  private final List<CellFormat> allFormats;
+  private List<CellFormat> keptFormats;
+
+  /** The formats that read each cell that any format reads. */
+  private final List<CellFormat> commonFormats;
+
+  /** The first cell that a format reads differently from {@link #keptFormats}. */
+  private final Map<CellFormat, String> disagreements = new HashMap<>();
+
+  private boolean hasKeptCell;
+  private @Nullable String firstOtherCell;
+  private boolean hasPossibleIdentifier;
+
+  /** {@code allFormats} are those of the column's type, and not empty. */
+  KeptFormat(KeptTable.Column column, List<CellFormat> allFormats) {
+    this.column = column;
+    this.allFormats = allFormats;
+    List<CellFormat> recorded =
+        allFormats.stream().filter(format -> column.formats().contains(format.option())).toList();
+    keptFormats = recorded.isEmpty() ? allFormats : recorded;
+    commonFormats = new ArrayList<>(allFormats);
+  }
+
+  void addCell(String text) {
+    List<CellFormat> readers = listReaders(keptFormats, text);
+    if (readers.isEmpty()) {
+      List<CellFormat> otherReaders = listReaders(allFormats, text);
+      if (!otherReaders.isEmpty()) {
+        commonFormats.retainAll(otherReaders);
+        firstOtherCell = firstOtherCell == null ? text : firstOtherCell;
+      }
+      return;
+    }
+    hasKeptCell = true;
+    boolean mayBeIdentifier = mayBeIdentifier(readers, text);
+    hasPossibleIdentifier |= mayBeIdentifier;
+    if (allowsIdentifiers() || !mayBeIdentifier) {
+      keptFormats = readers;
+    }
+    for (Iterator<CellFormat> formats = commonFormats.iterator(); formats.hasNext(); ) {
+      CellFormat format = formats.next();
+      if (!readers.contains(format)) {
+        Object value = format.parser().apply(text);
+        if (value == null) {
+          formats.remove();
+        } else if (!value.equals(readers.getFirst().parser().apply(text))) {
+          disagreements.putIfAbsent(format, text);
+        }
+      }
+    }
+  }
+
+  /** Call it after the last cell. Throws if the export may have changed the meaning of cells. */
+  CellFormat chooseFormat(CsvFile file, String name) {
+    for (CellFormat format : commonFormats) {
+      if (firstOtherCell != null && disagreements.containsKey(format)) {
+        throw file.getParser()
+            .createError(
+                "`%s` in %s has another format than at the last import, in which `%s` would mean something else. Correct it, or set date_format or decimal_separator in `source`."
+                    .formatted(firstOtherCell, name, disagreements.get(format)));
+      }
+    }
+    if (!hasKeptCell && firstOtherCell != null && !commonFormats.isEmpty()) {
+      keptFormats = commonFormats;
+    }
+    return new CellFormat(column.type(), "", this::parseCell, _ -> false);
+  }
+
+  /** Returns the column as the next refresh finds it. */
+  KeptTable.Column describeColumn(String header) {
+    return new KeptTable.Column(
+        column.name(),
+        column.type(),
+        header,
+        keptFormats.stream().map(CellFormat::option).toList(),
+        column.header() == null ? hasPossibleIdentifier : column.isDeclared());
+  }
+
+  /** An earlier release did not record whether the member chose the type. */
+  private boolean allowsIdentifiers() {
+    return column.isDeclared() || column.header() == null;
+  }
+
+  private @Nullable Object parseCell(String text) {
+    for (List<CellFormat> formats : List.of(keptFormats, allFormats)) {
+      Object value = null;
+      boolean isAccepted = allowsIdentifiers();
+      for (CellFormat format : formats) {
+        Object reading = format.parser().apply(text);
+        if (reading != null) {
+          if (value != null && !value.equals(reading)) {
+            return null;
+          }
+          value = reading;
+          isAccepted = isAccepted || !format.mayBeIdentifier().test(text);
+        }
+      }
+      if (value != null) {
+        return isAccepted ? value : null;
+      }
+    }
+    return null;
+  }
+
+  private static boolean mayBeIdentifier(List<CellFormat> readers, String text) {
+    for (CellFormat format : readers) {
+      if (!format.mayBeIdentifier().test(text)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<CellFormat> listReaders(List<CellFormat> formats, String text) {
+    List<CellFormat> readers = new ArrayList<>(formats);
+    readers.removeIf(format -> format.parser().apply(text) == null);
+    return readers;
+  }
+}
