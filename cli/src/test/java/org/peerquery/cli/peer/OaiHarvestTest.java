@@ -9,9 +9,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,16 @@ class OaiHarvestTest extends ImportFixture {
   private final Map<String, String> responsesByQuery = new ConcurrentHashMap<>();
   private final AtomicInteger busyResponseCount = new AtomicInteger();
   private HttpServer server;
+  private volatile String responseDay = "2026-03-05";
+
+  /**
+   * Each may answer one request in place of {@link #responsesByQuery}, and returns whether it has.
+   */
+  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+
+  private interface Fault {
+    boolean handleRequest(HttpExchange exchange) throws IOException;
+  }
 
   @BeforeEach
   void startEndpoint() throws IOException {
@@ -56,9 +69,14 @@ class OaiHarvestTest extends ImportFixture {
         exchange.sendResponseHeaders(503, -1);
         return;
       }
+      Fault fault = faults.poll();
+      if (fault != null && fault.handleRequest(exchange)) {
+        return;
+      }
       byte[] body =
-          "<OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'><responseDate>2026-03-05T10:00:00Z</responseDate>%s</OAI-PMH>"
+          "<OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'><responseDate>%sT10:00:00Z</responseDate>%s</OAI-PMH>"
               .formatted(
+                  responseDay,
                   responsesByQuery.getOrDefault(
                       exchange.getRequestURI().getQuery(), "<error code='badResumptionToken'/>"))
               .getBytes(StandardCharsets.UTF_8);
@@ -135,5 +153,102 @@ class OaiHarvestTest extends ImportFixture {
     busyResponseCount.set(Integer.MAX_VALUE);
     assertThat(runFailingImport()).contains("HTTP 503");
     assertThat(listRecords()).isEqualTo(records);
+  }
+
+  private static Fault createResponse(int status, String header, String value) {
+    return exchange -> {
+      exchange.getResponseHeaders().add(header, value);
+      exchange.sendResponseHeaders(status, -1);
+      return true;
+    };
+  }
+
+  private void setStateDay(String key, String day) throws IOException {
+    Path stateFile = directory.resolve("peer/catalog.db.import");
+    Files.writeString(
+        stateFile,
+        Files.readString(stateFile).replaceFirst("(?m)^" + key + "=.*", key + "=" + day));
+  }
+
+  @Test
+  void readsAllRecordsAfterAHarvestUnderAClockThatWasAhead() throws Exception {
+    setStateDay("full_harvest_day", "9000-01-01");
+    setPage(FIRST_PAGE, formatRecord("2", "Two"));
+    runImport();
+    assertThat(listRecords()).containsExactly("2|Two|1790|Two");
+  }
+
+  @Test
+  void asksForNoChangesFromAFutureDay() throws Exception {
+    responseDay = "9000-01-02";
+    setPage(CHANGES, "");
+    runImport();
+    assertThat(directory.resolve("peer/catalog.db.import")).content().doesNotContain("9000-");
+  }
+
+  @Test
+  void keepsTheCatalogIfAFullListIsEmptyOrShort() throws Exception {
+    setDeletionPolicy("no");
+    responsesByQuery.put(FIRST_PAGE, "<error code='noRecordsMatch'/>");
+    assertThat(runFailingImport()).contains("lists no records");
+    setPage(FIRST_PAGE, formatRecord("1", "One") + "<resumptionToken completeListSize='3'/>");
+    assertThat(runFailingImport()).contains("fewer records than it announces");
+    assertThat(listRecords()).hasSize(3);
+  }
+
+  @Test
+  void repeatsAFullHarvestThatLostRecords() throws Exception {
+    setStateDay("full_harvest_day", "2000-01-01");
+    setPage(SECOND_PAGE, "<resumptionToken/>");
+    runImport();
+    setPage(SECOND_PAGE, formatRecord("2", "Two"));
+    runImport();
+    assertThat(listRecords()).hasSize(2);
+  }
+
+  @Test
+  void refusesAListThatSkippedAPageAfterABrokenTransfer() throws Exception {
+    setPage(
+        CHANGES,
+        formatRecord("1", "Edited")
+            + "<resumptionToken completeListSize='4'>2 &amp;/x</resumptionToken>");
+    faults.addAll(List.of(_ -> false, _ -> false, createResponse(502, "Via", "proxy")));
+    assertThat(runFailingImport()).contains("skipped a page");
+  }
+
+  @Test
+  void endsIfAPageReturnsUnderANewToken() throws Exception {
+    setPage(CHANGES, formatRecord("1", "One") + "<resumptionToken>a</resumptionToken>");
+    setPage(
+        "verb=ListRecords&resumptionToken=a",
+        formatRecord("1", "One") + "<resumptionToken>b</resumptionToken>");
+    assertThat(runFailingImport()).contains("repeats the page");
+  }
+
+  @Test
+  void acceptsASurplusTokenAfterAllAnnouncedRecords() throws Exception {
+    setPage(
+        CHANGES,
+        formatRecord("4", "Four") + "<resumptionToken completeListSize='1'>a</resumptionToken>");
+    responsesByQuery.put("verb=ListRecords&resumptionToken=a", "<error code='noRecordsMatch'/>");
+    runImport();
+    assertThat(listRecords()).hasSize(4);
+  }
+
+  @Test
+  void followsARedirect() throws Exception {
+    setPage(CHANGES, formatRecord("4", "Four"));
+    faults.add(createResponse(302, "Location", "/oai/replica?verb=Identify"));
+    runImport();
+    assertThat(listRecords()).hasSize(4);
+  }
+
+  @Test
+  void obeysRetryAfter() throws Exception {
+    setPage(CHANGES, formatRecord("4", "Four"));
+    faults.add(createResponse(503, "Retry-After", "Fri, 01 Jan 2100 00:00:00 GMT"));
+    assertThat(runFailingImport()).contains("HTTP 503");
+    busyResponseCount.set(6);
+    runImport();
   }
 }

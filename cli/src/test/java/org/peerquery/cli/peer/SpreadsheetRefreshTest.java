@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,94 @@ class SpreadsheetRefreshTest extends ImportFixture {
     return Catalog.openCatalog(PeerConfig.loadFile(configFile)).getLayout();
   }
 
+  private List<String> readPublishedRows() {
+    List<String> rows = new ArrayList<>();
+    Catalog.openCatalog(PeerConfig.loadFile(configFile))
+        .scanTable(0, row -> rows.add(row.toString()));
+    return rows;
+  }
+
+  /** Starts again from {@code text}, whose lines are separated by slashes in spaces. */
+  private void replaceFirstImport(String text, Object... options) throws Exception {
+    Files.delete(configFile);
+    Files.delete(directory.resolve("peer/catalog.db"));
+    runImport(Stream.concat(Stream.of(writePhotos(text)), Arrays.stream(options)).toArray());
+    String draft = Files.readString(configFile);
+    Files.writeString(
+        configFile,
+        "tables: all\n" + draft.substring(draft.indexOf("# source:")).replaceAll("(?m)^# ", ""));
+  }
+
+  private Path writePhotos(String text) throws Exception {
+    return writeFile("photos.csv", ("title;value / " + text).replace(" / ", "\n"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a;13.05.1793|a;13.05.1793 / b;1793-04-01|[a, 1793-05-13] [b, 1793-04-01]",
+        "a;13/05/1793 / b;01/02/1793|b;01/02/1793|[b, 1793-02-01]",
+        "a;13.05.1793|a;05/13/1793 / b;01/02/1793|[a, 1793-05-13] [b, 1793-01-02]",
+        "a;13.05.1793|a;13.05.1793 / b;01/02/1793|[a, 1793-05-13] [b, null]",
+        "a;1962.1|a;1962.1 / b;1962.10|[a, 1962.1] [b, null]",
+        "a;7|a;7 / b;8 / c;2.100 / d;101,102|[a, 7] [b, 8] [c, null] [d, null]",
+        "a;true|a;true / b;1|[a, true] [b, null]",
+        "a;2040-12-31|a;2040-12-31 / b;2050|[a, 2040-12-31] [b, null]"
+      })
+  void readsACellOnlyIfItHasOneReading(String first, String second, String expectedRows)
+      throws Exception {
+    replaceFirstImport(first);
+    writePhotos(second);
+    assertThat(runImport().contains("read as NULL")).isEqualTo(expectedRows.contains("null"));
+    assertThat(String.join(" ", readPublishedRows())).isEqualTo(expectedRows);
+    assertThat(queryCatalog("SELECT title FROM photos WHERE value IS NULL")).isEmpty();
+  }
+
+  @Test
+  void keepsReadingTheAmountsOfADeclaredType() throws Exception {
+    replaceFirstImport("a;1.50", "--type", "photos.value=decimal");
+    writePhotos("a;1.50 / b;2.10");
+    runImport();
+    assertThat(readPublishedRows()).containsExactly("[a, 1.5]", "[b, 2.1]");
+  }
+
+  @Test
+  void refusesAFormatThatWouldChangeTheMeaningOfCells() throws Exception {
+    replaceFirstImport("a;13/05/1793 / b;01/02/1793");
+    writePhotos("a;05/13/1793 / b;02/01/1793");
+    assertThat(runFailingImport()).contains("another format", "date_format");
+  }
+
+  @Test
+  void refusesAnInsertedColumnWithoutAHeader() throws Exception {
+    replaceFirstImport("a;b", "--no-header");
+    writeFile("photos.csv", "closed;title;value\n");
+    assertThat(runFailingImport()).contains("more columns have no name");
+  }
+
+  @Test
+  void refusesTwoSuccessorsOfAFile() throws Exception {
+    Path first = Files.move(directory.resolve("photos.csv"), directory.resolve("photos 2027.csv"));
+    Files.copy(first, directory.resolve("photos 2027 (closed).csv"));
+    assertThat(runFailingImport()).contains("photos (from photos.csv) could be those of");
+  }
+
+  @Test
+  void refreshesTheCatalogOfAReleaseThatRecordedNoOrigin() throws Exception {
+    replaceFirstImport("a;1.5");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("peer/catalog.db"));
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("DROP TABLE photos; CREATE TABLE photos (title TEXT, value DECIMAL)");
+    }
+    writePhotos("a;1.50");
+    runImport();
+    writeFile("photos.csv", "title*;title;value\nclosed;b;2.10\n");
+    runImport();
+    assertThat(queryCatalog("SELECT title, value FROM photos")).containsExactly("b|2.1");
+  }
+
   @Test
   void keepsTheNamesTypesAndOrderOfTheLayout() throws Exception {
     Layout layout = readLayout();
@@ -46,7 +137,8 @@ class SpreadsheetRefreshTest extends ImportFixture {
     assertThat(readLayout()).isEqualTo(layout);
     assertThat(queryCatalog("SELECT * FROM photos"))
         .containsExactly(
-            "Mill|1790|1|1790-02-01", "Pond|um 1790|2|null", "Barn|1791|3|null", "Hut|null|4|null");
+            "Mill|1790|1|1790-02-01", "Pond|um 1790|2|null", "Barn|1791|3|null", "Hut|007|4|null");
+    assertThat(readPublishedRows()).endsWith("[Hut, null, 4, null]");
   }
 
   @ParameterizedTest
@@ -55,7 +147,8 @@ class SpreadsheetRefreshTest extends ImportFixture {
       value = {
         "title,box,made;Mill,A,01/02/1790|lacks the column photos.year",
         "title,year,box,made;Mill,x,A,01/02/1790;Pond,y,A,01/02/1790|most of the column",
-        "title,year,box,made;Mill,1,A,01/02/1790;Pond,2,A,1790-03-04|another format",
+        "title,year,box,made|it has no rows",
+        "title,year,box,box,made;Mill,1,A,B,01/02/1790|more columns are named `box`",
         "''|no file matches"
       })
   void keepsTheCatalogIfTheSourceDoesNotFit(String text, String message) throws Exception {

@@ -13,6 +13,7 @@ import org.apache.poi.ss.usermodel.Sheet;
 import org.apache.poi.xssf.usermodel.XSSFWorkbook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkbookImportTest extends ImportFixture {
@@ -62,6 +63,79 @@ class WorkbookImportTest extends ImportFixture {
         .contains("made date", "price decimal", "year integer", "hidden sheets");
     assertThat(queryCatalog("SELECT * FROM photos"))
         .containsExactly("Mill,\n\"old\"|null|1925-02-01|1925-02|007|1234.3|1925");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"Ms. \"000|17|Ms. 017",
+        "\"DM \"0|17|DM 17",
+        "\"Hs. \"General|17|Hs. 17",
+        "\"1962/\"000|7|1962/007",
+        "0\"/1962\"|7|7/1962",
+        "\\A000|7|A007",
+        "00000;@|7|00007",
+        "[$-407]00000|7|00007",
+        "00000\\-0000|70001|00007-0001",
+        "000\"a\"|7|007a",
+        "0\" cm\"|7|7",
+        "\"DM \"#,##0.00|1234.5|1234.5",
+        "#,##0.00 EUR|1234.5|1234.5",
+        "0.00|12.5|12.5",
+        "0.00E+00|1200|1200",
+        "h:mm|0.5|12:00",
+        "yyyy\\-mm\\-dd|-38923|1793-06-05",
+        "yyyy\\-mm\\-dd|15|1900-01-15",
+        "yyyy\\-mm\\-dd|-115859|1582-10-04",
+        "yyyy\\-mm\\-dd|0|null",
+        "d/m/yy h:mm|8557.5|1923-06-05T12:00:00",
+        "[$-411]ggge\"年\"m\"月\"d\"日\"|8557|1923-06-05"
+      })
+  void readsANumberAsItsFormatShowsIt(String format, double number, String expectedText)
+      throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Name");
+    addCell(addRow(sheet, 1, "Mill"), 1, format).setCellValue(number);
+    runImport(saveWorkbook());
+    assertThat(queryCatalog("SELECT name FROM photos")).containsExactly(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "27, xl, 8557, 1923-06-05",
+    "31, xl, 8557, 1923-06-05",
+    "57, xl, 8557, 1923-06-05",
+    "14, Calc, 16, 1900-01-15"
+  })
+  void readsADateWithABuiltInFormat(short formatId, String program, int serial, String expectedDate)
+      throws Exception {
+    workbook.getCTWorkbook().addNewFileVersion().setAppName(program);
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Date");
+    Cell cell = addCell(addRow(sheet, 1, "Mill"), 1, "0");
+    cell.getCellStyle().setDataFormat(formatId);
+    cell.setCellValue(serial);
+    runImport(saveWorkbook());
+    assertThat(queryCatalog("SELECT date FROM photos")).containsExactly(expectedDate);
+  }
+
+  @Test
+  void asksAboutAnAccessionNumberWithAZeroAtItsEnd() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Number");
+    addCell(addRow(sheet, 1, "Mill"), 1, "0.00").setCellValue(1962.1);
+    assertThat(runFailingImport(saveWorkbook())).contains("`1962.10`", "--type");
+  }
+
+  @Test
+  void readsAWorkbookWithManyPictures() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Name");
+    for (int index = 0; index < 1100; index++) {
+      workbook.addPicture(new byte[] {1}, XSSFWorkbook.PICTURE_TYPE_PNG);
+    }
+    assertThat(runImport(saveWorkbook())).contains("photos: 0 rows");
   }
 
   @Test

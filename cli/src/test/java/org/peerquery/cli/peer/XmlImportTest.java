@@ -137,6 +137,12 @@ class XmlImportTest extends ImportFixture {
         "1885-92|1885-01-01/1892-12-31",
         "May 1914-18|null",
         "1990-|null",
+        "1850+|null",
+        "1850...|null",
+        "[..1850]|null",
+        "to 1850|null",
+        "1850 to 1950|1850-01-01/1950-12-31",
+        "1905-06|1905-01-01/1906-12-31",
         "12|null"
       })
   void readsADisplayDateOnlyIfItsYearsAreCertain(String text, String period) throws Exception {
@@ -161,6 +167,80 @@ class XmlImportTest extends ImportFixture {
             "astronomers.2|Wilhelm Olbers → Franz Xaver von Zach|1802-03-01/1802-04-30|null");
     assertThat(queryCatalog("SELECT role, authority FROM letter_agent LIMIT 2"))
         .containsExactly("sender|https://d-nb.info/gnd/104234644", "addressee|null");
+  }
+
+  @Test
+  void periodIsNullUnlessItCoversAllDates() throws Exception {
+    String component =
+        "<c><did><unitdate>%s</unitdate><unitdate type='bulk'>1900</unitdate></did></c>";
+    String output =
+        runImport(
+            writeFindingAid(
+                "", component.formatted("19th century") + component.formatted("undated")),
+            writeFile("a.xml", "<dc><date>18th century</date><date>2020-03-01</date></dc>"),
+            writeFile("b.xml", "<dc><date>1793-06-05T00:00:00Z</date><date>1795</date></dc>"),
+            writeFile(
+                "c.xml",
+                "<record><controlfield tag='008'>900101k19001910</controlfield><datafield tag='245'><subfield code='f'>1850-1950</subfield></datafield></record>"));
+    assertThat(output).contains("only in date_text: 2");
+    assertThat(
+            queryCatalog(
+                "SELECT date FROM unit WHERE position > 0 UNION ALL SELECT date FROM record"))
+        .containsExactly("null", "1900", "null", "1793-06-05/1795-12-31", "1850-01-01/1950-12-31");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://id.loc.gov/authorities/names/n5001.html, http://id.loc.gov/authorities/names/n5001",
+    "https://lccn.loc.gov/n5001, http://id.loc.gov/authorities/names/n5001",
+    "(lcsh)sh 8501, http://id.loc.gov/authorities/subjects/sh8501",
+    "www.geonames.org/289/jena.html, https://www.geonames.org/289",
+    "https://viaf.org/viaf/15/#Roth, https://viaf.org/viaf/15",
+    "(uri)https://d-nb.info/gnd/16, https://d-nb.info/gnd/16",
+    "https://wikidata.org/wiki/Q7, http://www.wikidata.org/entity/Q7",
+    "(local)12, (local)12"
+  })
+  void givesAnAuthorityIdOneSpelling(String spelling, String expectedId) throws Exception {
+    runImport(
+        writeFindingAid(
+            "",
+            "<c><controlaccess><name authfilenumber='"
+                + spelling
+                + "'>N</name></controlaccess></c>"));
+    assertThat(queryCatalog("SELECT authority FROM unit_agent")).containsExactly(expectedId);
+  }
+
+  @Test
+  void takesNoSenderFromANoteOrAPlace() throws Exception {
+    runImport(
+        writeFile(
+            "letters.xml",
+            "<TEI><correspDesc><correspAction type='sent'><persName ref='#p1 http://d-nb.info/gnd/16'>Roth</persName><name type='place'>Jena</name><note>Not <persName>Lang</persName></note></correspAction></correspDesc></TEI>"));
+    assertThat(queryCatalog("SELECT name, authority FROM letter_agent"))
+        .containsExactly("Roth|https://d-nb.info/gnd/16");
+    assertThat(queryCatalog("SELECT name FROM letter_place")).containsExactly("Jena");
+  }
+
+  @Test
+  void separatesWordsAtMarkupAndKeepsTheId() throws Exception {
+    runImport(writeFindingAid("", formatComponent("Roths Letters1793")));
+    List<String> ids = queryCatalog("SELECT id FROM unit");
+    writeFindingAid("", formatComponent("<persname>Roth</persname>s Letters<date>1793</date>"));
+    runImport();
+    assertThat(queryCatalog("SELECT title FROM unit")).endsWith("Roths Letters 1793");
+    assertThat(queryCatalog("SELECT id FROM unit")).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"&lt;&lt;Der>> Garten", "&#x98;Der&#x9C; Garten"})
+  void removesTheSortingMarksOfAMarcTitle(String title) throws Exception {
+    runImport(
+        writeFile(
+            "book.xml",
+            "<record><datafield tag='245'><subfield code='a'>"
+                + title
+                + "</subfield></datafield></record>"));
+    assertThat(queryCatalog("SELECT title FROM record")).containsExactly("Der Garten");
   }
 
   private Layout importLayout(String rootNames) throws Exception {
