@@ -94,7 +94,7 @@ final class RecordIdPlan {
     log.setString(2, storedId);
     log.setString(3, version.origin());
     log.setString(4, version.timestamp());
-    log.setInt(5, version.status().ordinal());
+    log.setString(5, version.status().name());
     log.executeUpdate();
   }
 
@@ -154,7 +154,9 @@ final class RecordIdPlan {
         if (contestedIds.contains(sourceId)) {
           RecordVersion version =
               new RecordVersion(
-                  row.getString(3), row.getString(4), RecordVersion.Status.values()[row.getInt(5)]);
+                  row.getString(3),
+                  row.getString(4),
+                  RecordVersion.Status.valueOf(row.getString(5)));
           groups
               .computeIfAbsent(sourceId, _ -> new ArrayList<>(2))
               .add(new Entry(row.getString(2), version));
