@@ -49,7 +49,7 @@ public final class ReadyConfig {
     Path directory = config.file().resolveSibling("");
     Source configured = config.source();
     boolean isSame =
-        source instanceof Source.Files files && configured instanceof Source.Files other
+        (source instanceof Source.Files files && configured instanceof Source.Files other)
             ? files.options().listSettings().equals(other.options().listSettings())
                 && SourceFiles.haveSameFiles(
                     directory, files.patterns(), directory, other.patterns())
