@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     so that only its stored rows are lost
  * @param isTargetRetained whether rows pass through the target's retained layout, so that only the
  *     queries in its current layout lose any
+ * @param isUnconfirmed whether its rules fit, and only join code rows that its source has not
+ *     confirmed
  */
 public record BrokenMapping(
     String name,
@@ -19,7 +21,8 @@ public record BrokenMapping(
     String problem,
     @Nullable Set<Integer> targetTables,
     boolean isSourceRetained,
-    boolean isTargetRetained) {
+    boolean isTargetRetained,
+    boolean isUnconfirmed) {
   public BrokenMapping {
     targetTables = targetTables == null ? null : Set.copyOf(targetTables);
   }
@@ -30,7 +33,7 @@ public record BrokenMapping(
       String target,
       String problem,
       @Nullable Set<Integer> targetTables) {
-    this(name, source, target, problem, targetTables, false, false);
+    this(name, source, target, problem, targetTables, false, false, false);
   }
 
   /** Creates a mapping of which no rule is in force. */
@@ -40,7 +43,7 @@ public record BrokenMapping(
 
   public BrokenMapping withRetainedEnds(boolean retainsSource, boolean retainsTarget) {
     return new BrokenMapping(
-        name, source, target, problem, targetTables, retainsSource, retainsTarget);
+        name, source, target, problem, targetTables, retainsSource, retainsTarget, isUnconfirmed);
   }
 
   public boolean affectsTable(int targetTableIndex) {

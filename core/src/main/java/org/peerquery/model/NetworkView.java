@@ -10,15 +10,17 @@ import java.util.function.Predicate;
  *
  * @param unreadablePeers the peers of {@code graph} whose rows must not be read, with the reason
  * @param departureVersions for each name, the last retained version in which its member was removed
+ * @param missingCodeRows the code tables of {@code graph} that lack rows of its version
  */
 public record NetworkView(
     MappingGraph graph,
     Manifests manifests,
     Map<String, UnreachedReason> unreadablePeers,
-    Map<String, Long> departureVersions) {
+    Map<String, Long> departureVersions,
+    MissingCodeRows missingCodeRows) {
   public NetworkView(
       MappingGraph graph, Manifests manifests, Map<String, UnreachedReason> unreadablePeers) {
-    this(graph, manifests, unreadablePeers, Map.of());
+    this(graph, manifests, unreadablePeers, Map.of(), MissingCodeRows.NONE);
   }
 
   public NetworkView {
@@ -39,7 +41,7 @@ public record NetworkView(
   }
 
   public NetworkView withDepartures(Map<String, Long> versions) {
-    return new NetworkView(graph, manifests, unreadablePeers, versions);
+    return new NetworkView(graph, manifests, unreadablePeers, versions, missingCodeRows);
   }
 
   /**
@@ -59,7 +61,9 @@ public record NetworkView(
         reasons.put(peer, UnreachedReason.UNREACHABLE);
       }
     }
-    return reasons == null ? this : new NetworkView(graph, manifests, reasons, departureVersions);
+    return reasons == null
+        ? this
+        : new NetworkView(graph, manifests, reasons, departureVersions, missingCodeRows);
   }
 
   public Versions getVersions() {

@@ -83,18 +83,57 @@ public final class WithdrawnCodeRows {
       }
       lastRemoval = removal;
     }
-    Map<String, UnreachedReason> reasons =
-        new HashMap<>(current.replaceGraph(earlier).unreadablePeers());
-    removal
-        .remaining()
+    return createView(current.replaceGraph(earlier), removal.remaining(), false);
+  }
+
+  /**
+   * Returns {@code view} without the rows and code rows of {@code unconfirmedPeers}, also in their
+   * retained layouts. The members behind a mapping that joins those code rows are unreachable too.
+   */
+  public static NetworkView removeUnconfirmed(NetworkView view, Set<String> unconfirmedPeers) {
+    MappingGraph graph = view.graph();
+    Map<String, UnreachedReason> reasons = new HashMap<>(view.unreadablePeers());
+    unconfirmedPeers.forEach(peer -> reasons.put(peer, UnreachedReason.UNREACHABLE));
+    SortedMap<String, Layout> layouts = new TreeMap<>(graph.layouts());
+    layouts.replaceAll(
+        (peer, layout) ->
+            unconfirmedPeers.contains(RetainedNames.removeSuffixes(peer))
+                ? removeRows(layout, null)
+                : layout);
+    return createView(
+        new NetworkView(graph, view.manifests(), reasons),
+        replaceLayouts(graph, layouts, true),
+        true);
+  }
+
+  /** Returns {@code view} with the graph {@code remaining}, which lacks some of its code rows. */
+  @SuppressWarnings("ReferenceEquality") // Unchanged layouts are shared.
+  private static NetworkView createView(
+      NetworkView view, MappingGraph remaining, boolean isUnconfirmed) {
+    Map<String, UnreachedReason> reasons = new HashMap<>(view.unreadablePeers());
+    Map<String, Set<Integer>> tablesByPeer = new HashMap<>();
+    remaining
         .layouts()
         .forEach(
             (peer, layout) -> {
-              if (layout != earlier.getLayout(peer)) {
+              if (layout != view.graph().getLayout(peer)) {
                 reasons.putIfAbsent(peer, UnreachedReason.LAYOUT_CHANGED);
+                tablesByPeer.put(peer, findChangedTables(view.graph().getLayout(peer), layout));
               }
             });
-    return new NetworkView(removal.remaining(), current.manifests(), reasons);
+    return new NetworkView(
+        remaining,
+        view.manifests(),
+        reasons,
+        Map.of(),
+        new MissingCodeRows(tablesByPeer, isUnconfirmed));
+  }
+
+  private static Set<Integer> findChangedTables(Layout saved, Layout remaining) {
+    return IntStream.range(0, saved.tables().size())
+        .filter(index -> !saved.tables().get(index).equals(remaining.tables().get(index)))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** Returns {@code earlier} without the code rows that {@code current} lacks, or itself. */
@@ -106,19 +145,23 @@ public final class WithdrawnCodeRows {
             layout == current.layouts().get(peer)
                 ? layout
                 : removeRows(layout, current.layouts().get(RetainedNames.removeSuffixes(peer))));
+    return replaceLayouts(earlier, layouts, false);
+  }
+
+  /** Returns {@code earlier} itself if {@code layouts} lack none of its code rows. */
+  @SuppressWarnings("ReferenceEquality") // Unchanged layouts are shared.
+  private static MappingGraph replaceLayouts(
+      MappingGraph earlier, SortedMap<String, Layout> layouts, boolean isUnconfirmed) {
     if (layouts.entrySet().stream()
         .allMatch(entry -> entry.getValue() == earlier.getLayout(entry.getKey()))) {
       return earlier;
     }
     SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>(earlier.brokenMappings());
     for (Mapping mapping : earlier.mappings().values()) {
-      List<Table> saved = earlier.getLayout(mapping.source()).tables();
-      List<Table> remaining = Objects.requireNonNull(layouts.get(mapping.source())).tables();
       Set<Integer> changedTables =
-          IntStream.range(0, saved.size())
-              .filter(index -> !saved.get(index).equals(remaining.get(index)))
-              .boxed()
-              .collect(Collectors.toSet());
+          findChangedTables(
+              earlier.getLayout(mapping.source()),
+              Objects.requireNonNull(layouts.get(mapping.source())));
       Set<Integer> targetTables =
           mapping.rules().stream()
               .filter(
@@ -128,7 +171,8 @@ public final class WithdrawnCodeRows {
               .map(Rule::targetTableIndex)
               .collect(Collectors.toSet());
       if (!targetTables.isEmpty()) {
-        brokenMappings.put(mapping.name(), createBrokenMapping(earlier, mapping, targetTables));
+        brokenMappings.put(
+            mapping.name(), createBrokenMapping(earlier, mapping, targetTables, isUnconfirmed));
       }
     }
     return new MappingGraph(
@@ -141,7 +185,7 @@ public final class WithdrawnCodeRows {
   }
 
   private static BrokenMapping createBrokenMapping(
-      MappingGraph graph, Mapping mapping, Set<Integer> targetTables) {
+      MappingGraph graph, Mapping mapping, Set<Integer> targetTables, boolean isUnconfirmed) {
     BrokenMapping saved = graph.brokenMappings().get(mapping.name());
     Set<Integer> affectedTables = new HashSet<>(targetTables);
     List<Table> tables = graph.getLayout(mapping.target()).tables();
@@ -153,14 +197,20 @@ public final class WithdrawnCodeRows {
         mapping.source(),
         mapping.target(),
         (saved == null ? "" : saved.problem() + "; ")
-            + (RetainedNames.isRetained(mapping.source())
-                ? "'%s' has withdrawn code rows of the layout that its broken mappings need"
+            + (isUnconfirmed
+                ? "'%s' has not confirmed its code rows, and no majority of the voters answers"
                     .formatted(mapping.source())
-                : "'%s' has withdrawn code rows of version %d; name a later version"
-                    .formatted(mapping.source(), graph.version())),
+                : RetainedNames.isRetained(mapping.source())
+                    ? "'%s' has withdrawn code rows of the layout that its broken mappings need"
+                        .formatted(mapping.source())
+                    : "'%s' has withdrawn code rows of version %d; name a later version"
+                        .formatted(mapping.source(), graph.version())),
         // Goals do not show a code table that no rule fills.
         affectedTables.stream().anyMatch(index -> tables.get(index).isCodeTable())
             ? null
-            : affectedTables);
+            : affectedTables,
+        false,
+        false,
+        isUnconfirmed && saved == null);
   }
 }

@@ -57,7 +57,9 @@ final class PlanGaps {
   /** Returns each member at or behind a gap, with a shortest path through one. */
   List<GoalPlan.UnplannedPeer> listUnplannedPeers() {
     Map<Integer, GoalPlan.UnplannedPeer> unplanned = new LinkedHashMap<>();
-    for (ArrayDeque<Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
+    ArrayDeque<Gap> pending = new ArrayDeque<>();
+    gaps.forEach(gap -> pending.add(resolveReason(gap)));
+    while (!pending.isEmpty()) {
       Gap gap = pending.removeFirst();
       if (unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)) == null) {
         for (CompiledGraph.Edge edge : graph.listIncomingEdges(gap.peerIndex())) {
@@ -74,6 +76,13 @@ final class PlanGaps {
         .toList();
   }
 
+  private Gap resolveReason(Gap gap) {
+    BrokenMapping broken = findBrokenMapping(gap);
+    return broken != null && broken.isUnconfirmed()
+        ? new Gap(gap.peerIndex(), gap.path(), UnreachedReason.UNREACHABLE)
+        : gap;
+  }
+
   List<String> listWarnings(List<Recursion> recursions, boolean timedOut) {
     Set<String> warnings = new LinkedHashSet<>();
     Set<String> limited = new LinkedHashSet<>();
@@ -84,9 +93,11 @@ final class PlanGaps {
           warnings.add(
               "mapping '"
                   + broken.name()
-                  + (RetainedNames.isRetained(broken.name())
-                      ? "' uses an earlier layout: "
-                      : "' no longer fits the layouts of its peers: ")
+                  + (broken.isUnconfirmed()
+                      ? "' joins a code table: "
+                      : RetainedNames.isRetained(broken.name())
+                          ? "' uses an earlier layout: "
+                          : "' no longer fits the layouts of its peers: ")
                   + broken.problem());
         } else if (limited.size() < MAX_NAMED_MAPPING_COUNT) {
           limited.add(step.mapping());

@@ -106,6 +106,7 @@ final class QueryPipeline {
           parser.parseQuery(
               call.body().sql(), call.body().params(), asker, graph.getMemberLayout(asker));
       checkTracedRow(call, query);
+      view.missingCodeRows().checkQuery(graph, asker, query);
       QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
       permit.setSuspended(false);
       List<String> warnings = listWarnings(query, plan);

@@ -5,8 +5,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -14,8 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.Layout;
-import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.RetainedNames;
 import org.peerquery.model.Versions;
@@ -31,7 +27,7 @@ import org.peerquery.transport.Transport;
  *
  * <p>Such a query uses the last confirmed view. A member may have withdrawn rows since, and its
  * mirrors and the caches may not know that. So each member is first asked whether it still
- * publishes what the view says, and the others are treated as if they had left. See
+ * publishes what the view says, and the others lose their rows and code rows. See
  * journal/stale-reads.md.
  */
 final class StaleReads {
@@ -41,7 +37,13 @@ final class StaleReads {
   private static final long MAX_CHECK_MILLIS = 2_000;
 
   /** No change was acknowledged before {@code startNanos} that {@code versions} lack. */
-  private record Confirmation(Versions versions, long startNanos, Instant startTime) {}
+  record Confirmation(Versions versions, long startNanos, Instant startTime) {
+    /** The monotonic clock stops while the machine is suspended, and the wall clock can go back. */
+    boolean isOlderThan(long millis) {
+      return System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(millis)
+          || startTime.plusMillis(millis).isBefore(Instant.now());
+    }
+  }
 
   /** Keeping the graph while the same members are missing keeps its plans cached. */
   private record Restriction(NetworkView original, Set<String> missing, NetworkView restricted) {}
@@ -95,8 +97,7 @@ final class StaleReads {
         || view == null
         || confirmation.versions().isNewerThan(view.getVersions())
         || body.version().orElse(view.graph().version()) != view.graph().version()
-        || System.nanoTime() - confirmation.startNanos()
-            > TimeUnit.MILLISECONDS.toNanos(body.maxStalenessMillis())) {
+        || confirmation.isOlderThan(body.maxStalenessMillis())) {
       return null;
     }
     ByteString prefix =
@@ -118,9 +119,7 @@ final class StaleReads {
       return;
     }
     Confirmation last = lastConfirmation;
-    if (last == null
-        || System.nanoTime() - last.startNanos()
-            > TimeUnit.MILLISECONDS.toNanos(REFRESH_INTERVAL_MILLIS / 2)) {
+    if (last == null || last.isOlderThan(REFRESH_INTERVAL_MILLIS / 2)) {
       var _ = confirmVersions(Deadline.afterMillis(REFRESH_INTERVAL_MILLIS));
     }
     CompletableFuture.delayedExecutor(
@@ -157,14 +156,7 @@ final class StaleReads {
     if (last != null && last.original() == view && last.missing().equals(missing)) {
       return last.restricted();
     }
-    SortedMap<String, Layout> layouts = new TreeMap<>(view.graph().layouts());
-    layouts.keySet().removeAll(missing);
-    NetworkView remaining =
-        new NetworkView(
-            new MappingGraph(view.graph().version(), layouts, new TreeMap<>(), new TreeMap<>()),
-            view.manifests(),
-            view.unreadablePeers());
-    NetworkView restricted = new WithdrawnCodeRows().replaceGraph(remaining, view.graph());
+    NetworkView restricted = WithdrawnCodeRows.removeUnconfirmed(view, missing);
     lastRestriction = new Restriction(view, missing, restricted);
     return restricted;
   }

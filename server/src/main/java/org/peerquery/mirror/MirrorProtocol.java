@@ -1,5 +1,6 @@
 package org.peerquery.mirror;
 
+import java.time.Duration;
 import org.peerquery.model.Deadline;
 import org.peerquery.transport.MessageType;
 
@@ -34,10 +35,15 @@ final class MirrorProtocol {
 
   /**
    * Returns until when an update of a snapshot waits for its mirrors. It may withdraw rows, so a
-   * stalled mirror must not delay it long.
+   * mirror gets only the time for the transfer, and twice the owner's {@code buildDuration}.
    */
-  static Deadline createUpdateDeadline(long byteCount) {
-    return Deadline.afterMillis(MIN_UPDATE_MILLIS + byteCount / MIN_BYTES_PER_MILLISECOND);
+  static Deadline createUpdateDeadline(
+      long snapshotBytes, long transferBytes, Duration buildDuration) {
+    return Deadline.afterMillis(
+        MIN_UPDATE_MILLIS
+            + Math.min(
+                snapshotBytes / MIN_BYTES_PER_MILLISECOND,
+                transferBytes / MIN_BYTES_PER_MILLISECOND + 2 * buildDuration.toMillis()));
   }
 
   static Deadline createRegistryDeadline() {

@@ -5,6 +5,7 @@ import static org.peerquery.wire.Messages.parseMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
@@ -40,10 +42,12 @@ public final class MirrorService implements AutoCloseable {
   private final MirroredMember.Context context;
   private final SnapshotStager stager;
   private final SnapshotSender sender;
+  private final DiskWatchdog diskWatchdog;
   private final ExecutorService supervisorThread = Tasks.createPool("mirror-supervisor", 1, 2);
   private final RepeatedTask supervision;
   private final RepeatedTask capacityOffer;
   private final Map<String, MirroredMember> membersByOwner = new ConcurrentHashMap<>();
+  private volatile Predicate<Snapshot> ownSnapshotCheck = _ -> true;
   private Manifests handledManifests = Manifests.EMPTY;
 
   /**
@@ -83,8 +87,13 @@ public final class MirrorService implements AutoCloseable {
     MirrorChooser chooser = new MirrorChooser(transport, registry.getAddressBook());
     stager =
         new SnapshotStager(
-            transport, registry.getAddressBook(), chooser, settings.publishing().mirrors());
+            transport,
+            registry.getAddressBook(),
+            ownStore,
+            chooser,
+            settings.publishing().mirrors());
     sender = new SnapshotSender(this::authorizeRead, timer);
+    diskWatchdog = new DiskWatchdog(timer);
     MirrorSupervisor supervisor =
         new MirrorSupervisor(
             localName,
@@ -109,6 +118,11 @@ public final class MirrorService implements AutoCloseable {
     transport.registerRequestHandler(MirrorProtocol.CHUNK, sender::handleChunkRequest);
   }
 
+  /** Lets mirrors fetch only those of this member's own snapshots that pass {@code check}. */
+  public void setOwnSnapshotCheck(Predicate<Snapshot> check) {
+    ownSnapshotCheck = check;
+  }
+
   /** Starts to follow the manifests, once the transport listens. */
   public void startFollowing() {
     registry.addManifestListener(this::handleManifests);
@@ -129,13 +143,16 @@ public final class MirrorService implements AutoCloseable {
    * while they work. One that is down, full or too slow is not a holder, and catches up later.
    *
    * @param base the manifest that the publish replaces, if there is one
+   * @param buildDuration how long this member took to write {@code snapshot}
    */
-  public MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot) {
+  public MirrorSet stageSnapshot(
+      @Nullable Manifest base, Snapshot snapshot, Duration buildDuration) {
     // A mirror may have been replaced during the export.
     Manifest latest = registry.getLocalManifests().findSnapshotManifest(localName);
     return stager.stageSnapshot(
         base != null && latest != null && latest.version() == base.version() ? latest : base,
-        snapshot);
+        snapshot,
+        buildDuration);
   }
 
   /**
@@ -159,6 +176,7 @@ public final class MirrorService implements AutoCloseable {
   public void close() {
     supervisorThread.shutdownNow();
     sender.close();
+    diskWatchdog.close();
     // One member's thread can wait for another's build.
     membersByOwner.values().forEach(MirroredMember::cancelWork);
     membersByOwner.values().forEach(MirroredMember::close);
@@ -226,7 +244,10 @@ public final class MirrorService implements AutoCloseable {
     if (message.sender().equals(localName)) {
       throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "a member cannot be its own mirror");
     }
-    return getMirroredMember(message.sender()).stageSnapshot(request).thenApply(_ -> new byte[0]);
+    MirroredMember member = getMirroredMember(message.sender());
+    return diskWatchdog
+        .watchStaging(member.stageSnapshot(request), member::writeTestFile)
+        .thenApply(_ -> new byte[0]);
   }
 
   private CompletableFuture<byte[]> handleProbeRequest(Message message) {
@@ -271,7 +292,8 @@ public final class MirrorService implements AutoCloseable {
     return permission.thenApply(
         isPermitted -> {
           SnapshotStore store = findStore(owner);
-          if (!isPermitted || store == null) {
+          Snapshot own = owner.equals(localName) ? ownStore.findSnapshot(snapshotId) : null;
+          if (!isPermitted || store == null || (own != null && !ownSnapshotCheck.test(own))) {
             throw new PeerQueryException(
                 isPermitted ? ErrorCode.NOT_FOUND : ErrorCode.FORBIDDEN,
                 "it holds no current snapshot "

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,21 @@ final class MirroredMember implements AutoCloseable {
               refusedStaging = staging;
               return CompletableFuture.failedFuture(createBusyError());
             });
+  }
+
+  /** Blocks while the disk of the copies has stalled. It takes no lock. */
+  boolean writeTestFile() throws IOException {
+    SnapshotStore opened = store;
+    if (opened == null) {
+      return false;
+    }
+    Path file = opened.createTemporaryFile();
+    try {
+      Files.write(file, new byte[1], StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      return true;
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   private PeerQueryException createBusyError() {

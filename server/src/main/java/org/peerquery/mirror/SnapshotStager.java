@@ -1,5 +1,7 @@
 package org.peerquery.mirror;
 
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.config.Publishing;
 import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ final class SnapshotStager {
 
   private final Transport transport;
   private final AddressBook addressBook;
+  private final SnapshotStore store;
   private final MirrorChooser chooser;
   private final Publishing.Mirrors allowed;
   private volatile Staging staging = new Staging(0, 0, List.of());
@@ -34,16 +38,18 @@ final class SnapshotStager {
   SnapshotStager(
       Transport transport,
       AddressBook addressBook,
+      SnapshotStore store,
       MirrorChooser chooser,
       Publishing.Mirrors allowed) {
     this.transport = transport;
     this.addressBook = addressBook;
+    this.store = store;
     this.chooser = chooser;
     this.allowed = allowed;
   }
 
   /** See {@link MirrorService#stageSnapshot}. */
-  MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot) {
+  MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot, Duration buildDuration) {
     long baseVersion = base == null ? 0 : base.version();
     List<String> assigned = listMirrors(base, snapshot);
     staging = new Staging(baseVersion, snapshot.getId(), assigned);
@@ -56,7 +62,8 @@ final class SnapshotStager {
             .toByteArray();
     Deadline deadline =
         base != null && base.hasSnapshot()
-            ? MirrorProtocol.createUpdateDeadline(snapshot.getByteCount())
+            ? MirrorProtocol.createUpdateDeadline(
+                snapshot.getByteCount(), getTransferBytes(base, snapshot), buildDuration)
             : MirrorProtocol.createWorkDeadline(snapshot.getByteCount());
     Map<String, byte[]> replies =
         Tasks.collectReplies(
@@ -74,6 +81,15 @@ final class SnapshotStager {
                           }
                         }));
     return new MirrorSet(assigned, List.copyOf(replies.keySet()), getTargetCount());
+  }
+
+  /** Returns what a mirror must fetch that holds the snapshot of {@code base}. */
+  private long getTransferBytes(Manifest base, Snapshot snapshot) {
+    if (base.snapshotId() == snapshot.getId()) {
+      return 0;
+    }
+    Path diffFile = store.findDiffFile(snapshot.getId());
+    return diffFile == null ? snapshot.getByteCount() : diffFile.toFile().length();
   }
 
   /** Returns how many mirrors peer.yaml lets the network choose. */

@@ -1,6 +1,7 @@
 package org.peerquery.publish;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,14 +30,12 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.ManifestRegistry;
-import org.peerquery.registry.PublicationCheck;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotRetention;
 import org.peerquery.storage.snapshot.SnapshotStore;
-import org.peerquery.transport.Message;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +80,9 @@ public final class Publisher implements AutoCloseable {
   private final SnapshotDrafter drafter;
   private final SnapshotRestorer restorer;
   private final TableWithdrawer withdrawer;
+  private final SnapshotGate gate;
+  private final PublicationConfirmer confirmer;
+  private final IndexPreparer indexes = new IndexPreparer();
   private final boolean publishesSnapshots;
   private final Thread thread =
       Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
@@ -147,7 +149,11 @@ public final class Publisher implements AutoCloseable {
         new RefreshSchedule(catalog.getConfig().publishing(), new Random(), System::nanoTime);
     guard = new RefreshGuard(registry, catalog.getConfig(), log);
     committer = new ManifestCommitter(name, registry, catalog, store, live, log, guard);
-    drafter = new SnapshotDrafter(name, catalog, store, retention, mirrors, () -> isClosed);
+    gate = new SnapshotGate(name, registry, catalog, log);
+    confirmer = new PublicationConfirmer(name, registry, catalog, store, log, gate, timer);
+    drafter =
+        new SnapshotDrafter(
+            name, catalog, store, retention, mirrors, gate, indexes, () -> isClosed);
     restorer = new SnapshotRestorer(store, mirrors, () -> isClosed);
     withdrawer =
         new TableWithdrawer(catalog, store, log, committer, drafter, restorer, () -> isClosed);
@@ -250,20 +256,12 @@ public final class Publisher implements AutoCloseable {
     return new PublishStatus(drafter.getProgress(), nextPublishAt, problem);
   }
 
-  /** Answers a {@link PublicationCheck}. It does not block. */
-  public CompletableFuture<byte[]> handlePublicationCheck(Message request) {
-    if (guard.hasLeft() || !matchesCheck(PublicationCheck.decodeCheck(request.payload()))) {
-      throw new PeerQueryException(
-          ErrorCode.PRECONDITION_FAILED, "peer '" + name + "' has left or published since");
-    }
-    return CompletableFuture.completedFuture(new byte[0]);
+  public SnapshotGate getGate() {
+    return gate;
   }
 
-  private boolean matchesCheck(PublicationCheck check) {
-    return !log.hasPendingRequest(check.manifestVersion())
-        && (check.snapshotRequestId() != 0
-            ? log.hasRequest(check.snapshotRequestId())
-            : !publishesSnapshots && check.matchesCodeRows(catalog.findLayout()));
+  public PublicationConfirmer getConfirmer() {
+    return confirmer;
   }
 
   /** Cancels a running publish, which may still take effect if its manifest was sent. */
@@ -280,6 +278,7 @@ public final class Publisher implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    indexes.close();
     failCommand(Tasks.createStoppedError());
   }
 
@@ -304,6 +303,7 @@ public final class Publisher implements AutoCloseable {
         Manifest manifest = committer.readManifest();
         if (!hasReadManifests) {
           completeLog(manifest);
+          confirmer.recordFirstRead();
         }
         hasReadManifests = true;
         committer.forgetCommittedVersion();
@@ -339,14 +339,18 @@ public final class Publisher implements AutoCloseable {
     if (!store.listSnapshots().isEmpty() || manifest != null) {
       deletion.requestRun();
     }
-    restorer.discardDamagedSnapshot(manifest);
-    Duration wait =
-        command.get() == null ? restorer.restoreSnapshot(manifest) : SnapshotRestorer.MAX_WAIT;
     try {
       committer.readSavedLayout(manifest);
     } catch (PeerQueryException e) {
       LOGGER.debug("Reading the saved layout failed, and is retried", e);
     }
+    Duration withdrawalWait = withdrawer.hasUnsavedWithdrawal(manifest) ? saveWithdrawal() : null;
+    if (withdrawalWait != null) {
+      return withdrawalWait;
+    }
+    restorer.discardDamagedSnapshot(manifest);
+    Duration wait =
+        command.get() == null ? restorer.restoreSnapshot(manifest) : SnapshotRestorer.MAX_WAIT;
     Instant now = Instant.now();
     Snapshot current = manifest == null ? null : store.findSnapshot(manifest.snapshotId());
     boolean mayLackValues = current != null && current.mayLackValues();
@@ -367,15 +371,15 @@ public final class Publisher implements AutoCloseable {
       reportProblem(suspension);
     }
     nextPublishAt = start;
-    boolean needsWithdrawal = withdrawer.findRemainingLayout(manifest) != null;
+    boolean needsWithdrawal = withdrawer.needsCopy(manifest);
     isWithdrawing = needsWithdrawal && !withdrawer.hasFailed();
     if (start == null || hasSnapshot == publishesSnapshots) {
       isSwitchingMode = false;
     }
-    // A publish that starts now withdraws the tables too, unless it fails.
+    // An export can wait for its source for hours. A switch to live replaces the file at once.
     if (needsWithdrawal
         && withdrawer.mayRun()
-        && (hasPublishFailed || (command.get() == null && (start == null || start.isAfter(now))))) {
+        && (publishesSnapshots || hasPublishFailed || start == null)) {
       withdrawer.runWithdrawal();
       return Duration.ZERO;
     }
@@ -390,6 +394,28 @@ public final class Publisher implements AutoCloseable {
     }
     runPublish(requested);
     return Duration.ZERO;
+  }
+
+  /**
+   * Returns the time until the next work, or null if the voters refuse the smaller layout, which
+   * must not keep a publish from replacing it.
+   */
+  private @Nullable Duration saveWithdrawal() {
+    isWithdrawing = true;
+    try {
+      withdrawer.saveWithdrawal();
+      return Duration.ZERO;
+    } catch (PeerQueryException e) {
+      LOGGER.debug("Saving the withdrawal failed, and is retried", e);
+      if (e.getCode() == ErrorCode.PRECONDITION_FAILED) {
+        return READ_RETRY_DELAY;
+      }
+      if (e.getCode().getHttpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+        return null;
+      }
+      failCommand(e);
+      return READ_RETRY_DELAY;
+    }
   }
 
   /** {@code requested} is null for a publish without a command. */
@@ -456,7 +482,8 @@ public final class Publisher implements AutoCloseable {
     try {
       if (publishesSnapshots) {
         sourceNotes = drafter.refreshSource(!isRequested && (base == null || !base.hasSnapshot()));
-        Snapshot snapshot = drafter.exportSnapshot(base);
+        Snapshot snapshot =
+            drafter.exportSnapshot(base, () -> isRequested || command.get() != null);
         layout = snapshot.getLayout();
         draft =
             drafter
@@ -491,7 +518,7 @@ public final class Publisher implements AutoCloseable {
       if (base == null || base.isSuspended() || !log.knowsManifest(base)) {
         return;
       }
-      Snapshot snapshot = drafter.exportSnapshot(base);
+      Snapshot snapshot = drafter.exportSnapshot(base, () -> command.get() != null);
       if (snapshot.getId() == base.snapshotId()
           || snapshot.computeDeduplicatedId() == base.snapshotId()) {
         Manifest draft =

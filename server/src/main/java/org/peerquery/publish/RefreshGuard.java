@@ -51,10 +51,6 @@ final class RefreshGuard {
     hasLeft = check;
   }
 
-  boolean hasLeft() {
-    return hasLeft.getAsBoolean();
-  }
-
   void recordCommand() {
     isDiskVerified = true;
   }

@@ -2,6 +2,7 @@ package org.peerquery.publish;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +34,16 @@ final class SnapshotDrafter {
   private final SnapshotStore store;
   private final SnapshotRetention retention;
   private final MirrorService mirrors;
+  private final SnapshotGate gate;
+  private final IndexPreparer indexes;
   private final BooleanSupplier isClosed;
   private volatile PublishStatus.@Nullable Progress progress;
 
   /** Why the last publish did not read {@code source}, if it went on without it. */
   private @Nullable String sourceProblem;
+
+  /** How long the last export or copy took. */
+  private Duration buildDuration = Duration.ZERO;
 
   private Deadline nextLogDeadline = Deadline.afterMillis(0);
 
@@ -47,12 +53,16 @@ final class SnapshotDrafter {
       SnapshotStore store,
       SnapshotRetention retention,
       MirrorService mirrors,
+      SnapshotGate gate,
+      IndexPreparer indexes,
       BooleanSupplier isClosed) {
     this.name = name;
     this.catalog = catalog;
     this.store = store;
     this.retention = retention;
     this.mirrors = mirrors;
+    this.gate = gate;
+    this.indexes = indexes;
     this.isClosed = isClosed;
   }
 
@@ -92,26 +102,36 @@ final class SnapshotDrafter {
     }
   }
 
-  Snapshot exportSnapshot(@Nullable Manifest base) throws IOException {
+  /** {@code hasCommand} tells whether a requested publish waits for this export. */
+  Snapshot exportSnapshot(@Nullable Manifest base, BooleanSupplier hasCommand) throws IOException {
+    long startNanos = System.nanoTime();
     Snapshot previous = base == null ? null : store.findSnapshot(base.snapshotId());
     recordProgress(SnapshotProgress.Phase.EXPORTING, 0, 0);
     Snapshot snapshot = store.exportSnapshot(catalog, previous, this::recordProgress);
+    buildDuration = Duration.ofNanos(System.nanoTime() - startNanos);
     if (previous == null) {
       snapshot.runWarmUp();
-    } else {
-      snapshot.rebuildIndexes(previous);
+    } else if (!snapshot.equals(previous)) {
+      indexes.prepareIndexes(() -> snapshot.rebuildIndexes(previous), buildDuration, hasCommand);
     }
     return snapshot;
   }
 
   Snapshot copyTables(Snapshot source, Layout layout) throws IOException {
-    return store.copyTables(source, layout, this::recordProgress);
+    long startNanos = System.nanoTime();
+    Snapshot copy = store.copyTables(source, layout, this::recordProgress);
+    buildDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    return copy;
   }
 
-  /** Keeps {@code snapshot} for its commit, sends it to the mirrors, and returns its draft. */
+  /**
+   * Keeps {@code snapshot}, which was just exported or copied, for its commit, sends it to the
+   * mirrors, and returns its draft.
+   */
   Manifest stageSnapshot(
       @Nullable Manifest base, Snapshot snapshot, long requestId, long exportedAtMillis)
       throws IOException {
+    gate.addPublished(snapshot);
     retention.keepSnapshot(snapshot.getId(), (base == null ? 0 : base.version()) + 1);
     if (store.findSnapshot(snapshot.getId()) == null) {
       throw new PeerQueryException(
@@ -124,7 +144,7 @@ final class SnapshotDrafter {
         snapshot.getId(),
         exportedAtMillis,
         snapshot.getByteCount(),
-        mirrors.stageSnapshot(base, snapshot));
+        mirrors.stageSnapshot(base, snapshot, buildDuration));
   }
 
   private void recordProgress(SnapshotProgress.Phase phase, long completedCount, long totalCount) {

@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Removes from the snapshot in force the tables that peer.yaml no longer publishes, without reading
  * the database. Used by the {@link Publisher}'s thread.
+ *
+ * <p>{@link #saveWithdrawal} commits the same file with the smaller layout, which no mirror or
+ * cache answers for. {@link #runWithdrawal} then copies the remaining tables, so that they are
+ * served again and the others are erased.
  */
 final class TableWithdrawer {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableWithdrawer.class);
@@ -35,6 +39,9 @@ final class TableWithdrawer {
 
   /** Null unless the last withdrawal has failed. */
   private @Nullable Deadline withdrawalRetry;
+
+  /** The snapshot that {@link #saveWithdrawal} has committed with fewer tables, or 0. */
+  private long reducedSnapshotId;
 
   TableWithdrawer(
       Catalog catalog,
@@ -62,20 +69,47 @@ final class TableWithdrawer {
     return withdrawalRetry == null || withdrawalRetry.isExpired();
   }
 
-  /** Returns null unless peer.yaml has withdrawn a table of the snapshot that is in force. */
-  @Nullable Layout findRemainingLayout(@Nullable Manifest manifest) {
+  /** Returns whether the layout of {@code manifest} has a table that peer.yaml has withdrawn. */
+  boolean hasUnsavedWithdrawal(@Nullable Manifest manifest) {
+    Layout remaining = findRemainingLayout(manifest);
+    Layout saved = manifest == null ? null : committer.findLayout(manifest);
+    return remaining != null && saved != null && remaining.tables().size() < saved.tables().size();
+  }
+
+  /** Returns whether the file of {@code manifest} has a table that peer.yaml has withdrawn. */
+  boolean needsCopy(@Nullable Manifest manifest) {
+    Layout remaining = findRemainingLayout(manifest);
+    if (manifest == null || remaining == null) {
+      return false;
+    }
+    Snapshot snapshot = store.findSnapshot(manifest.snapshotId());
+    // The mirrors may have the only copy, which they keep unless this disk cannot take it.
+    return snapshot == null
+        ? manifest.snapshotId() == reducedSnapshotId && restorer.hasDiskRefusedSnapshot()
+        : remaining.tables().size() < snapshot.getLayout().tables().size();
+  }
+
+  /** Returns null if no snapshot is in force, or its layout is unknown. */
+  private @Nullable Layout findRemainingLayout(@Nullable Manifest manifest) {
     Layout layout =
         manifest == null || manifest.isSuspended() ? null : committer.findLayout(manifest);
-    if (manifest == null || layout == null) {
-      return null;
+    return manifest == null || layout == null
+        ? null
+        : WithdrawnTables.removeWithdrawn(layout, catalog.getConfig(), findExportedViews(manifest));
+  }
+
+  /** Commits the layout without the withdrawn tables. It reads and writes no snapshot. */
+  void saveWithdrawal() {
+    Manifest base = committer.readManifest();
+    committer.readSavedLayout(base);
+    Layout layout = findRemainingLayout(base);
+    if (base != null && layout != null && hasUnsavedWithdrawal(base)) {
+      reducedSnapshotId = base.snapshotId();
+      commitWithdrawal(base, ManifestCommitter.redraftManifest(base), layout);
+      LOGGER.info(
+          "After the edit of peer.yaml, the snapshot keeps only the tables {} until the next publish",
+          layout.tables().stream().map(Table::name).toList());
     }
-    Layout remaining =
-        WithdrawnTables.removeWithdrawn(layout, catalog.getConfig(), findExportedViews(manifest));
-    Snapshot snapshot = store.findSnapshot(manifest.snapshotId());
-    return remaining.tables().size()
-            < (snapshot == null ? layout : snapshot.getLayout()).tables().size()
-        ? remaining
-        : null;
   }
 
   void runWithdrawal() {
@@ -102,25 +136,21 @@ final class TableWithdrawer {
     Manifest base = committer.readManifest();
     committer.readSavedLayout(base);
     Layout layout = findRemainingLayout(base);
-    if (base == null || layout == null) {
+    if (base == null || layout == null || !needsCopy(base)) {
       return;
     }
     Snapshot source = store.findSnapshot(base.snapshotId());
     Manifest draft;
-    // Without a source, the mirrors may have the only copy. They keep it, and answer no subquery
-    // for the new layout.
     try {
-      if (source == null && restorer.hasDiskRefusedSnapshot()) {
+      if (source == null) {
         throw new IOException("the state directory cannot take the snapshot");
       }
       draft =
-          source == null
-              ? ManifestCommitter.redraftManifest(base)
-              : drafter.stageSnapshot(
-                  base,
-                  drafter.copyTables(source, layout),
-                  ManifestCommitter.createRequestId(),
-                  base.exportedAtMillis());
+          drafter.stageSnapshot(
+              base,
+              drafter.copyTables(source, layout),
+              ManifestCommitter.createRequestId(),
+              base.exportedAtMillis());
     } catch (IOException e) {
       if (isClosed.getAsBoolean()) {
         throw e;
@@ -137,9 +167,12 @@ final class TableWithdrawer {
               base.byteCount(),
               new MirrorSet(base.mirrors().assigned(), List.of(), base.mirrors().targetCount()));
     }
-    if (findExportedViews(base) != null) {
-      draft = draft.withViewHashes(WithdrawnTables.listViewHashes(layout, catalog.getConfig()));
-    }
+    commitWithdrawal(base, draft, layout);
+  }
+
+  private void commitWithdrawal(Manifest base, Manifest unhashedDraft, Layout layout) {
+    Manifest draft =
+        unhashedDraft.withViewHashes(WithdrawnTables.listViewHashes(layout, catalog.getConfig()));
     try {
       log.recordWithdrawal(base, draft);
     } catch (IOException e) {
@@ -148,10 +181,6 @@ final class TableWithdrawer {
           "The withdrawal cannot be recorded, so it suspends the refresh: {}", e.toString());
     }
     committer.commitManifest(base, draft, layout).change().warnings().forEach(LOGGER::warn);
-
-    LOGGER.info(
-        "After the edit of peer.yaml, the snapshot keeps only the tables {} until the next publish",
-        layout.tables().stream().map(Table::name).toList());
   }
 
   /** Returns null if nothing shows them: the log can be lost, and an old manifest has no hashes. */

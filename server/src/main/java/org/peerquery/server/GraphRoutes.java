@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
@@ -34,7 +36,8 @@ final class GraphRoutes {
   private GraphRoutes() {}
 
   /** {@code removalListener} receives the name of each member that a request here removed. */
-  static void addRoutes(Routes routes, Registry registry, Consumer<String> removalListener) {
+  static void addRoutes(
+      Routes routes, Registry registry, RemovalNotices notices, Consumer<String> removalListener) {
     routes.addRoute(
         "GET",
         "/v1/network",
@@ -67,17 +70,7 @@ final class GraphRoutes {
         "/v1/peers/{name}",
         Access.ADMIN,
         call ->
-            registry
-                .removePeer(
-                    call.getPathParameter("name"),
-                    parseRemovalMode(call),
-                    call.createChangeDeadline())
-                .whenComplete(
-                    (change, failure) -> {
-                      if (failure == null) {
-                        removalListener.accept(call.getPathParameter("name"));
-                      }
-                    })
+            removePeer(registry, notices, removalListener, call)
                 .thenApply(GraphRoutes::encodeChange));
     routes.addRoute(
         "GET",
@@ -135,6 +128,25 @@ final class GraphRoutes {
         "/v1/mappings/{name}/suspend",
         Access.ADMIN,
         call -> suspendMapping(registry, call).thenApply(GraphRoutes::encodeChange));
+  }
+
+  private static CompletableFuture<SavedChange> removePeer(
+      Registry registry, RemovalNotices notices, Consumer<String> removalListener, ApiCall call) {
+    String name = call.getPathParameter("name");
+    RemovalMode mode = parseRemovalMode(call);
+    Deadline deadline = call.createChangeDeadline();
+    CompletableFuture<List<String>> notice = notices.sendNotice(name);
+    return notice
+        .thenCompose(_ -> registry.removePeer(name, mode, deadline))
+        .thenCombine(
+            notice,
+            (change, warnings) -> {
+              removalListener.accept(name);
+              return new SavedChange(
+                  change.version(),
+                  change.dataVersion(),
+                  Stream.concat(change.warnings().stream(), warnings.stream()).toList());
+            });
   }
 
   private static CompletableFuture<SavedChange> saveMappings(Registry registry, ApiCall call) {

@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -357,7 +358,8 @@ final class MirrorServiceTest {
             network
                 .getNode("jena")
                 .service()
-                .stageSnapshot(readManifests().findSnapshotManifest("jena"), second)
+                .stageSnapshot(
+                    readManifests().findSnapshotManifest("jena"), second, Duration.ofMinutes(1))
                 .holders())
         .containsExactly("gotha");
     assertThat(network.storesText("gotha", "Goethe")).isTrue();
@@ -624,7 +626,7 @@ final class MirrorServiceTest {
         snapshot.getId(),
         0,
         snapshot.getByteCount(),
-        jena.service().stageSnapshot(previous, snapshot));
+        jena.service().stageSnapshot(previous, snapshot, Duration.ofMinutes(1)));
   }
 
   /** Returns the manifest as it was committed. */

@@ -7,6 +7,7 @@ import static org.peerquery.Polling.waitUntil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +34,13 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ViewRevision;
 import org.peerquery.registry.ManifestRegistry;
+import org.peerquery.registry.PublicationCheck;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.Publishing;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotRetention;
 import org.peerquery.storage.snapshot.SnapshotStore;
 
@@ -237,6 +240,100 @@ final class PublisherTest {
             .containsExactly(2L);
       }
     }
+  }
+
+  @Test
+  void withdrawalNeedsNeitherTheVotersNorTheNextExport() throws Exception {
+    String settings = "publish: snapshot\nrefresh: 1h\n";
+    Catalog first =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE kept (v TEXT); CREATE TABLE removed (v TEXT); INSERT INTO kept VALUES ('a')",
+            settings + "tables: [kept, removed]");
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(first)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      Snapshot snapshot;
+      try (Publisher publisher = createPublisher(first, live, node)) {
+        publisher.startPublishing(() -> {});
+        snapshot =
+            node.store().findSnapshot(publisher.requestPublish().get().manifest().snapshotId());
+      }
+      try (Publisher unchanged = createPublisher(first, live, node)) {
+        assertThat(unchanged.getGate().findEvaluator(snapshot)).isSameAs(snapshot);
+      }
+
+      Catalog edited =
+          SqliteFixture.openCatalog(
+              directory,
+              settings
+                  + "tables: [kept]\nviews:\n  endless: WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT v FROM n CROSS JOIN kept WHERE i < 0");
+      try (Publisher publisher = createPublisher(edited, live, node)) {
+        assertThat(publisher.getGate().findEvaluator(snapshot)).isNotNull().isNotSameAs(snapshot);
+
+        publisher.startPublishing(() -> {});
+        waitUntil(
+            "a snapshot with only the kept table is in force",
+            () -> {
+              Snapshot current =
+                  node.store()
+                      .findSnapshot(
+                          node.getRegistry()
+                              .getLocalManifests()
+                              .findSnapshotManifest("weimar")
+                              .snapshotId());
+              return current.getLayout().tables().size() == 1
+                  && publisher.getGate().isPublished(current);
+            });
+      }
+    }
+  }
+
+  @Test
+  void memberThatKnowsALaterManifestThanItsDiskConfirmsNothing() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT)",
+            "tables: all\npublish: snapshot\nrefresh: manual");
+    Path logFile = directory.resolve("publish.state");
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(catalog)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      PublicationCheck check;
+      byte[] backup;
+      try (Publisher publisher = createPublisher(catalog, live, node)) {
+        publisher.startPublishing(() -> {});
+        Publisher.Receipt receipt = publisher.requestPublish().get();
+        check =
+            new PublicationCheck(receipt.change().dataVersion(), receipt.manifest().requestId(), 0);
+        assertThat(publisher.getConfirmer().confirmsPublication(check)).isTrue();
+        publisher.getConfirmer().recordRemovalNotice(0);
+        waitUntil(
+            "the voter has answered", () -> publisher.getConfirmer().confirmsPublication(check));
+        backup = Files.readAllBytes(logFile);
+        publisher.requestPublish().get();
+      }
+      Files.write(logFile, backup);
+      try (Publisher restored = createPublisher(catalog, live, node)) {
+        restored.startPublishing(() -> {});
+        waitUntil("the start has ended", () -> !restored.isSwitchingMode());
+        assertThat(restored.getConfirmer().confirmsPublication(check)).isFalse();
+      }
+    }
+  }
+
+  private Publisher createPublisher(Catalog catalog, LiveEvaluator live, MirrorNetwork.Node node)
+      throws IOException {
+    return new Publisher(
+        "weimar",
+        node.getRegistry(),
+        catalog,
+        node.store(),
+        node.service(),
+        live,
+        directory.resolve("publish.state"),
+        GlobalEventExecutor.INSTANCE);
   }
 
   /** Returns a registry that puts the arguments of commits in {@code delayedCommits} instead. */
