@@ -5,12 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
-import org.peerquery.transport.Member;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.transport.Role;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
+import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 
 /**
