@@ -108,6 +108,8 @@ test("the demo's link leads to the search box, by keyboard", async (context) => 
     "Prague Mineral Cabinet",
     "Bonn Letter Archive",
   ]);
+  const { sha256 } = JSON.parse((await downloadFile(page, "JSON")).text);
+  assert.ok((await downloadFile(page, "CSV")).text.includes(sha256), "the digests differ");
 
   await page.setViewportSize({ width: 380, height: 700 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 380);

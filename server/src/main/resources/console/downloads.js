@@ -45,11 +45,11 @@ function formatCsv(records) {
 /**
  * Returns the SHA-256 of the CSV of the answer's own columns. A browser computes none on a page that
  * is neither HTTPS nor on loopback.
- * @param {Answer} answer @param {Cell[][]} rows
+ * @param {Answer} answer
  */
-async function computeDigest(answer, rows) {
+async function computeDigest(answer) {
   if (!isSecureContext) return null;
-  const bytes = new TextEncoder().encode(formatCsv([answer.columns, ...rows]));
+  const bytes = new TextEncoder().encode(formatCsv([answer.columns, ...answer.rows]));
   const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
   return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
@@ -79,10 +79,7 @@ export async function downloadCsv(citation, answer, rowOrder) {
     citation.retrieved_at,
     answer.covered.map(({ peer }) => peer).join(", "),
     (answer.excluded ?? []).flatMap(({ peers }) => peers).join(", "),
-    await computeDigest(
-      answer,
-      rowOrder.map((index) => answer.rows[index]),
-    ),
+    await computeDigest(answer),
     answer.confirmed_at ?? null,
   ];
   const emptyCells = longCells.map(() => null);
@@ -103,7 +100,7 @@ export async function downloadJson(citation, answer) {
   });
   const json = formatExactJson({
     ...citation,
-    sha256: await computeDigest(answer, answer.rows),
+    sha256: await computeDigest(answer),
     ...fields,
     unreached: answer.unreached.map(expandPaths),
     covered: answer.covered.map(expandPaths),

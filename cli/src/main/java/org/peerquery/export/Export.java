@@ -34,7 +34,8 @@ import org.peerquery.model.SortKey;
  *
  * <p>A coordinator serves only the current snapshots. So each page names them all, and a member
  * that publishes meanwhile is read again. Once a round sees no publish, all rows are those of its
- * data version.
+ * data version. A live member that commits between two of its pages is read again too. If it never
+ * stops, it is unreached, and supplies the rows that its last two reads have in common.
  */
 public final class Export implements AutoCloseable {
   private static final int CONCURRENT_PAGE_COUNT = 3;
@@ -83,7 +84,7 @@ public final class Export implements AutoCloseable {
       throws IOException, InterruptedException, SQLException {
     this.maxPageRowCount = maxPageRowCount;
     this.progressListener = progressListener;
-    Page first = fetchFirstPage(new PageFetcher(client, query), null);
+    Page first = fetchFirstPage(new PageFetcher(client, query), null, Math.min(FIRST_PAGE_ROW_COUNT, maxPageRowCount));
     summary = first.fields();
     fetcher = new PageFetcher(client, query.deepCopy().set("version", summary.get("version")));
     spool = new RowSpool(summary.path("columns").size());
@@ -104,7 +105,11 @@ public final class Export implements AutoCloseable {
           repeatedPeers.add(failure.getKey());
         }
       }
+      if (roundCount <= MAX_RETRY_ROUND_COUNT) {
+        repeatedPeers.addAll(changedLivePeers);
+      }
       if (repeatedPeers.isEmpty()) {
+        reportChangedLivePeers();
         return;
       }
       if (roundCount == MAX_ROUND_COUNT) {
@@ -118,19 +123,37 @@ public final class Export implements AutoCloseable {
       }
       Set<String> peers = isSeparable ? repeatedPeers : null;
       progressListener.accept("reading " + (peers == null ? "all members" : peers) + " again");
-      spool.deleteRows(peers);
-      startRound(fetchFirstPage(fetcher, peers), peers);
+      spool.deleteRows(
+          peers,
+          liveStates.keySet().stream()
+              .filter(peer -> peers == null || peers.contains(peer))
+              .toList());
+      // A member whose rows fit one page is read in one state.
+      startRound(fetchFirstPage(fetcher, peers, maxPageRowCount), peers);
     }
   }
 
+  /** A deleted row of a join also costs the other members that it came from. */
+  private void reportChangedLivePeers() throws SQLException {
+    if (changedLivePeers.isEmpty()) {
+      return;
+    }
+    Set<String> peers = spool.deleteUnconfirmedRows(changedLivePeers);
+    peers.addAll(changedLivePeers);
+    peers.forEach(peer -> failures.putIfAbsent(peer, "database_error"));
+    warnings.add(
+        "the live members %s committed during each attempt to read them, so the rows that changed meanwhile are missing; retry later, or ask them to set 'publish: snapshot'"
+            .formatted(changedLivePeers));
+  }
+
   /** Null {@code peers} stands for all. */
-  private Page fetchFirstPage(PageFetcher source, @Nullable Set<String> peers)
+  private static Page fetchFirstPage(PageFetcher source, @Nullable Set<String> peers, int rowCount)
       throws IOException, InterruptedException {
     ObjectNode position = Json.MAPPER.createObjectNode();
     if (peers != null) {
       peers.forEach(position.putArray("peers")::add);
     }
-    return source.fetchPage(position, Math.min(FIRST_PAGE_ROW_COUNT, maxPageRowCount));
+    return source.fetchPage(position, rowCount);
   }
 
   private void startRound(Page first, @Nullable Set<String> peers)
@@ -197,7 +220,7 @@ public final class Export implements AutoCloseable {
     }
     for (Map.Entry<String, JsonNode> entry : export.path("states").properties()) {
       String state = entry.getValue().asText();
-      if (!liveStates.computeIfAbsent(entry.getKey(), _ -> state).equals(state)) {
+      if (!failures.containsKey(entry.getKey()) && !liveStates.computeIfAbsent(entry.getKey(), _ -> state).equals(state)) {
         changedLivePeers.add(entry.getKey());
       }
     }
@@ -273,11 +296,6 @@ public final class Export implements AutoCloseable {
     answer.set("excluded", summary.get("excluded"));
     ArrayNode texts = answer.putArray("warnings");
     warnings.forEach(texts::add);
-    if (!changedLivePeers.isEmpty()) {
-      texts.add(
-          "the live members %s may have committed between two pages, so a row that changed meanwhile can be missing or occur in both forms; 'publish: snapshot' prevents that"
-              .formatted(changedLivePeers));
-    }
     return answer;
   }
 

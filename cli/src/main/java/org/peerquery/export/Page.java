@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.peerquery.model.Json;
@@ -63,15 +65,16 @@ record Page(String text, ObjectNode fields, int requestedCount) {
       while (rows.nextToken() == JsonToken.START_ARRAY) {
         JsonNode cells = VALUE_READER.readTree(rows);
         sources.nextToken();
-        boolean isAdded = false;
+        List<String> peers = new ArrayList<>();
         for (String peer = sources.nextTextValue(); peer != null; peer = sources.nextTextValue()) {
-          if (isSeparable) {
-            spool.addRow(cells, peer);
-            isAdded = true;
-          }
+          peers.add(peer);
         }
-        if (!isAdded) {
-          spool.addRow(cells, "");
+        if (isSeparable && !peers.isEmpty()) {
+          for (String peer : peers) {
+            spool.addRow(cells, List.of(peer));
+          }
+        } else {
+          spool.addRow(cells, peers);
         }
       }
     }

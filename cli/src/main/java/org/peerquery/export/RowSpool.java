@@ -16,30 +16,40 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Json;
 import org.peerquery.model.SortKey;
 import org.sqlite.Collation;
 import org.sqlite.SQLiteConfig;
 
 /**
  * Holds the rows of an export in a temporary SQLite database, whose file is unlinked from the
- * start. It needs memory only for each distinct pattern of NULLs. Not thread-safe.
+ * start. Not thread-safe.
  *
  * <p>A number that is no 64-bit integer is stored as its canonical text, so equality is exact.
+ * Each row also has its pattern, with a 1 for each known cell and a 0 for each NULL, and the names
+ * of its sources, separated by commas.
  */
 final class RowSpool implements AutoCloseable {
   private static final int CACHE_KIBIBYTES = 32 << 10;
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int SAMPLE_ROW_COUNT = 20_000;
 
+  /** Its parameter is a JSON array of names, or NULL for all. */
+  private static final String SOURCE_CONDITION =
+      """
+      (?1 IS NULL OR source IN (SELECT value FROM json_each(?1)) OR (instr(source, ',') AND EXISTS (
+        SELECT 1 FROM json_each(?1) WHERE instr(',' || source || ',', ',' || value || ','))))""";
+
   private final Connection connection;
   private final PreparedStatement insert;
   private final int columnCount;
-  private final Map<BitSet, Integer> patternIds = new LinkedHashMap<>();
+  private final BitSet nullableColumns = new BitSet();
   private final BitSet booleanColumns = new BitSet();
   private final BitSet decimalColumns = new BitSet();
   private long addedCount;
@@ -53,17 +63,9 @@ final class RowSpool implements AutoCloseable {
     config.setGetGeneratedKeys(false);
     connection = config.createConnection("jdbc:sqlite:");
     connection.setAutoCommit(false);
-    Collation.create(
-        connection,
-        "decimal",
-        new Collation() {
-          @Override
-          protected int xCompare(String left, String right) {
-            return new BigDecimal(left).compareTo(new BigDecimal(right));
-          }
-        });
     executeSql("PRAGMA threads = 2");
     executeSql("CREATE TABLE spool (" + formatColumns(getAllColumns()) + ", pattern, source)");
+    executeSql("CREATE TABLE earlier AS SELECT * FROM spool");
     insert =
         connection.prepareStatement(
             "INSERT INTO spool VALUES (?, ?" + ", ?".repeat(columnCount) + ")");
@@ -73,15 +75,18 @@ final class RowSpool implements AutoCloseable {
     return addedCount;
   }
 
-  void addRow(JsonNode cells, String source) throws SQLException {
-    BitSet known = new BitSet(columnCount);
+  void addRow(JsonNode cells, List<String> sources) throws SQLException {
+    StringBuilder pattern = new StringBuilder(columnCount);
     for (int column = 0; column < columnCount; column++) {
       Object value = encodeCell(cells.get(column), column);
-      known.set(column, value != null);
+      pattern.append(value == null ? '0' : '1');
+      if (value == null) {
+        nullableColumns.set(column);
+      }
       insert.setObject(column + 1, value);
     }
-    insert.setInt(columnCount + 1, patternIds.computeIfAbsent(known, _ -> patternIds.size()));
-    insert.setString(columnCount + 2, source);
+    insert.setString(columnCount + 1, pattern.toString());
+    insert.setString(columnCount + 2, String.join(",", sources));
     insert.addBatch();
     if (++addedCount % BATCH_ROW_COUNT == 0) {
       insert.executeBatch();
@@ -115,68 +120,70 @@ final class RowSpool implements AutoCloseable {
     };
   }
 
-  /** Null stands for all sources. */
-  void deleteRows(@Nullable Collection<String> sources) throws SQLException {
+  /**
+   * Deletes the rows of {@code sources} before they are read again. Null stands for all.
+   *
+   * @param comparedSources those whose rows {@link #deleteUnconfirmedRows} may need
+   */
+  void deleteRows(@Nullable Collection<String> sources, Collection<String> comparedSources)
+      throws SQLException {
     insert.executeBatch();
-    try (PreparedStatement delete =
-        connection.prepareStatement(
-            "DELETE FROM spool WHERE ?1 IS NULL OR source IN (SELECT value FROM json_each(?1))")) {
-      delete.setString(
-          1,
-          sources == null
-              ? null
-              : JsonNodeFactory.instance
-                  .arrayNode()
-                  .addAll(sources.stream().map(JsonNodeFactory.instance::textNode).toList())
-                  .toString());
-      addedCount -= delete.executeLargeUpdate();
-    }
+    executeUpdate("DELETE FROM earlier WHERE " + SOURCE_CONDITION, sources);
+    executeUpdate("INSERT INTO earlier SELECT * FROM spool WHERE " + SOURCE_CONDITION, comparedSources);
+    addedCount -= executeUpdate("DELETE FROM spool WHERE " + SOURCE_CONDITION, sources);
   }
 
   /**
-   * Deletes the rows without a known cell, and those that another row subsumes.
-   *
-   * <p>A subsumed row shares each known cell with another row. So each pattern of NULLs is compared
-   * only among the rows that repeat a value of its most distinctive column (journal/export.md).
+   * Deletes the rows of {@code sources} that their previous read lacked. Returns all sources of
+   * these rows.
    */
-  void deleteSubsumedRows() throws SQLException {
+  Set<String> deleteUnconfirmedRows(Collection<String> sources) throws SQLException {
     insert.executeBatch();
-    Set<BitSet> remaining = new LinkedHashSet<>(patternIds.keySet());
-    if (remaining.remove(new BitSet())) {
-      executeSql("DELETE FROM spool WHERE pattern = " + patternIds.get(new BitSet()));
+    executeUpdate(
+        "CREATE TABLE unconfirmed AS SELECT * FROM spool WHERE %s EXCEPT SELECT * FROM earlier"
+            .formatted(SOURCE_CONDITION),
+        sources);
+    executeUpdate(
+        "CREATE TABLE confirmed AS SELECT * FROM spool WHERE %s EXCEPT SELECT * FROM unconfirmed"
+            .formatted(SOURCE_CONDITION),
+        sources);
+    addedCount -= executeUpdate("DELETE FROM spool WHERE " + SOURCE_CONDITION, sources);
+    Set<String> names = new TreeSet<>();
+    try (Statement statement = connection.createStatement()) {
+      addedCount += statement.executeLargeUpdate("INSERT INTO spool SELECT * FROM confirmed");
+      try (ResultSet rows = statement.executeQuery("SELECT DISTINCT source FROM unconfirmed")) {
+        while (rows.next()) {
+          names.addAll(List.of(rows.getString(1).split(",")));
+        }
+      }
     }
-    remaining.removeIf(known -> formatFullerIds(known).isEmpty());
-    for (int column : remaining.isEmpty() ? List.<Integer>of() : listColumnsByDistinctCount()) {
-      List<BitSet> patterns = remaining.stream().filter(known -> known.get(column)).toList();
-      if (patterns.isEmpty()) {
-        continue;
-      }
-      executeSql(
-          """
-          CREATE TABLE repeated AS SELECT rowid AS id, * FROM spool
-          WHERE c%1$s IN (SELECT c%1$s FROM spool GROUP BY 1 HAVING COUNT(*) > 1)"""
-              .formatted(column));
-      executeSql("CREATE INDEX repeated_pattern ON repeated (pattern)");
-      for (BitSet known : patterns) {
-        executeSql(
-            """
-            DELETE FROM spool WHERE rowid IN (SELECT id FROM repeated WHERE pattern = %1$s AND (%2$s) IN (
-              SELECT %2$s FROM repeated WHERE pattern IN (%3$s)
-              AND +c%4$s IN (SELECT c%4$s FROM repeated WHERE pattern = %1$s)))"""
-                .formatted(
-                    patternIds.get(known), formatColumns(known), formatFullerIds(known), column));
-        remaining.remove(known);
-      }
-      executeSql("DROP TABLE repeated");
+    return names;
+  }
+
+  /** Binds {@code sources} to the parameter of {@link #SOURCE_CONDITION}. */
+  private long executeUpdate(String sql, @Nullable Collection<String> sources) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, sources == null ? null : Json.MAPPER.valueToTree(sources).toString());
+      return statement.executeLargeUpdate();
     }
   }
 
-  /** Lists the ids of the patterns that know more columns than {@code known}. */
-  private String formatFullerIds(BitSet known) {
-    return patternIds.keySet().stream()
-        .filter(other -> !other.equals(known) && known.stream().allMatch(other::get))
-        .map(other -> String.valueOf(patternIds.get(other)))
-        .collect(Collectors.joining(", "));
+  /** Deletes the rows without a known cell, and those that another row subsumes. */
+  void deleteSubsumedRows() throws SQLException {
+    insert.executeBatch();
+    if (nullableColumns.isEmpty()) {
+      return;
+    }
+    executeSql("DELETE FROM spool WHERE NOT instr(pattern, '1')");
+    char[] pattern = "?".repeat(columnCount).toCharArray();
+    for (int column : listColumnsByDistinctCount()) {
+      pattern[column] = '1';
+      new SpoolSubsumption(connection, columnCount, column).deleteRows(new String(pattern));
+      if (!nullableColumns.get(column)) {
+        return;
+      }
+      pattern[column] = '0';
+    }
   }
 
   /** Lists the columns, the one with the most distinct values in a sample first. */
@@ -216,10 +223,17 @@ final class RowSpool implements AutoCloseable {
         });
   }
 
+  /** Decimals sort by the signed length of their integer part, and then by their digits. */
   private String formatSortKey(SortKey key) {
-    return (decimalColumns.get(key.column()) ? "CAST(c%d AS TEXT) COLLATE decimal" : "c%d")
-            .replace("%d", String.valueOf(key.column()))
-        + (key.descending() ? " DESC" : " NULLS LAST");
+    String column = "c" + key.column();
+    String direction = key.descending() ? " DESC" : " NULLS LAST";
+    if (!decimalColumns.get(key.column())) {
+      return column + direction;
+    }
+    return """
+        iif(%1$s GLOB '-*', -1, 1) * instr(%1$s || '.', '.')%2$s,
+        iif(%1$s GLOB '-*', NULL, %1$s || '')%2$s, %1$s || ''%3$s"""
+        .formatted(column, direction, key.descending() ? "" : " DESC");
   }
 
   /** Visits all rows in the order in which they were added. */

@@ -134,28 +134,57 @@ class ExportTest {
         .hasMessageContaining("no single data_version");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LETTER_SQL,
+        "SELECT l.title, l.width, p.is_known FROM letter l JOIN person p ON p.name = l.sender"
+      })
+  void aCommitBetweenPagesGivesOnlyTheNewRows(String sql) throws Exception {
+    AtomicBoolean isCommitted = new AtomicBoolean();
+    Result result =
+        exportRows(
+            sql,
+            () -> {
+              if (!isCommitted.getAndSet(true)) {
+                changeWidths("halle");
+              }
+            });
+    assertThat(Json.MAPPER.valueToTree(result.rows).toString())
+        .isEqualTo(cluster.runQuery("bonn", sql, List.of()).path("rows").toString());
+    assertThat(result.answer.path("status").asText()).isEqualTo("complete");
+  }
+
   @Test
-  void warnsOfALiveMemberThatCommitsBetweenPages() throws Exception {
-    assertThat(
-            exportRows(LETTER_SQL, () -> changeWidths("halle")).answer.path("warnings").toString())
-        .contains("[halle] may have committed");
+  void aLiveMemberThatKeepsCommittingIsUnreachedAndSuppliesItsUnchangedRows() throws Exception {
+    Result result =
+        exportRows(
+            LETTER_SQL,
+            () -> commitSql("halle", "UPDATE letter SET width = width + 1000 WHERE rowid = 7"));
+    commitSql("halle", "UPDATE letter SET width = NULL WHERE rowid = 7");
+    JsonNode expected = cluster.runQuery("bonn", LETTER_SQL, List.of());
+    commitSql("halle", "UPDATE letter SET width = 1 WHERE rowid = 7");
+
+    assertThat(Json.MAPPER.valueToTree(result.rows).toString())
+        .isEqualTo(expected.path("rows").toString());
+    assertThat(result.answer.path("unreached").findValuesAsText("peer")).containsExactly("halle");
+    assertThat(result.answer.path("warnings").toString()).contains("[halle] committed");
   }
 
   /** No letter of bonn has a width, so only the join reads it after the first page. */
   @Test
-  void warnsOfAJoinedLiveMemberThatCommitsBetweenPages() throws Exception {
+  void aJoinedLiveMemberThatKeepsCommittingMakesTheAnswerPartial() throws Exception {
     String sql =
         "SELECT l.title, l.width, p.is_known FROM letter l JOIN person p ON p.name = l.sender WHERE l.width >= 0";
-    Runnable commit =
-        () ->
-            assertThatNoException()
-                .isThrownBy(
-                    () ->
-                        SqliteFixture.executeSql(
-                            directory.resolve("network/peers/bonn"),
-                            "UPDATE person SET is_known = NOT is_known"));
-    assertThat(exportRows(sql, commit).answer.path("warnings").toString())
-        .contains("[bonn] may have committed");
+    JsonNode answer =
+        exportRows(sql, () -> commitSql("bonn", "UPDATE person SET is_known = NOT is_known")).answer;
+    assertThat(answer.path("unreached").findValuesAsText("peer")).contains("bonn");
+    assertThat(answer.path("warnings").toString()).contains("[bonn] committed");
+  }
+
+  private static void commitSql(String peer, String sql) {
+    assertThatNoException()
+        .isThrownBy(() -> SqliteFixture.executeSql(directory.resolve("network/peers/" + peer), sql));
   }
 
   @Test
