@@ -84,7 +84,9 @@ public final class Export implements AutoCloseable {
       throws IOException, InterruptedException, SQLException {
     this.maxPageRowCount = maxPageRowCount;
     this.progressListener = progressListener;
-    Page first = fetchFirstPage(new PageFetcher(client, query), null, Math.min(FIRST_PAGE_ROW_COUNT, maxPageRowCount));
+    Page first =
+        fetchFirstPage(
+            new PageFetcher(client, query), null, Math.min(FIRST_PAGE_ROW_COUNT, maxPageRowCount));
     summary = first.fields();
     fetcher = new PageFetcher(client, query.deepCopy().set("version", summary.get("version")));
     spool = new RowSpool(summary.path("columns").size());
@@ -220,7 +222,8 @@ public final class Export implements AutoCloseable {
     }
     for (Map.Entry<String, JsonNode> entry : export.path("states").properties()) {
       String state = entry.getValue().asText();
-      if (!failures.containsKey(entry.getKey()) && !liveStates.computeIfAbsent(entry.getKey(), _ -> state).equals(state)) {
+      if (!failures.containsKey(entry.getKey())
+          && !liveStates.computeIfAbsent(entry.getKey(), _ -> state).equals(state)) {
         changedLivePeers.add(entry.getKey());
       }
     }

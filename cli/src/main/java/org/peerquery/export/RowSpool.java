@@ -12,28 +12,24 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Json;
 import org.peerquery.model.SortKey;
-import org.sqlite.Collation;
 import org.sqlite.SQLiteConfig;
 
 /**
  * Holds the rows of an export in a temporary SQLite database, whose file is unlinked from the
  * start. Not thread-safe.
  *
- * <p>A number that is no 64-bit integer is stored as its canonical text, so equality is exact.
- * Each row also has its pattern, with a 1 for each known cell and a 0 for each NULL, and the names
- * of its sources, separated by commas.
+ * <p>A number that is no 64-bit integer is stored as its canonical text, so equality is exact. Each
+ * row also has its pattern, with a 1 for each known cell and a 0 for each NULL, and the names of
+ * its sources, separated by commas.
  */
 final class RowSpool implements AutoCloseable {
   private static final int CACHE_KIBIBYTES = 32 << 10;
@@ -129,7 +125,8 @@ final class RowSpool implements AutoCloseable {
       throws SQLException {
     insert.executeBatch();
     executeUpdate("DELETE FROM earlier WHERE " + SOURCE_CONDITION, sources);
-    executeUpdate("INSERT INTO earlier SELECT * FROM spool WHERE " + SOURCE_CONDITION, comparedSources);
+    executeUpdate(
+        "INSERT INTO earlier SELECT * FROM spool WHERE " + SOURCE_CONDITION, comparedSources);
     addedCount -= executeUpdate("DELETE FROM spool WHERE " + SOURCE_CONDITION, sources);
   }
 

@@ -14,9 +14,9 @@ import org.peerquery.logic.Subsumption;
 import org.peerquery.model.Row;
 
 /**
- * Deletes subsumed rows of a {@link RowSpool} that know one column. Such a row shares that cell with
- * the row that subsumes it. So the rows that repeat a value are sorted by it, and each batch of
- * candidates is compared in memory with the rows of its range (journal/export.md). Used once.
+ * Deletes subsumed rows of a {@link RowSpool} that know one column. Such a row shares that cell
+ * with the row that subsumes it. So the rows that repeat a value are sorted by it, and each batch
+ * of candidates is compared in memory with the rows of its range (journal/export.md). Used once.
  */
 record SpoolSubsumption(Connection connection, int columnCount, int column) {
   private static final long BATCH_BYTES = 16 << 20;

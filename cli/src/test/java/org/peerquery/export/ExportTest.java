@@ -177,14 +177,16 @@ class ExportTest {
     String sql =
         "SELECT l.title, l.width, p.is_known FROM letter l JOIN person p ON p.name = l.sender WHERE l.width >= 0";
     JsonNode answer =
-        exportRows(sql, () -> commitSql("bonn", "UPDATE person SET is_known = NOT is_known")).answer;
+        exportRows(sql, () -> commitSql("bonn", "UPDATE person SET is_known = NOT is_known"))
+            .answer;
     assertThat(answer.path("unreached").findValuesAsText("peer")).contains("bonn");
     assertThat(answer.path("warnings").toString()).contains("[bonn] committed");
   }
 
   private static void commitSql(String peer, String sql) {
     assertThatNoException()
-        .isThrownBy(() -> SqliteFixture.executeSql(directory.resolve("network/peers/" + peer), sql));
+        .isThrownBy(
+            () -> SqliteFixture.executeSql(directory.resolve("network/peers/" + peer), sql));
   }
 
   @Test

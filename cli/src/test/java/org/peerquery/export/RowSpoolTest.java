@@ -39,7 +39,8 @@ class RowSpoolTest {
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void rowsWithManyPatternsOfNullsAreWritten() throws Exception {
-    assertThat(spoolRows(drawRows(new Random(1), 60_000, 30, 1_000_000), List.of())).hasSize(60_000);
+    assertThat(spoolRows(drawRows(new Random(1), 60_000, 30, 1_000_000), List.of()))
+        .hasSize(60_000);
   }
 
   @ParameterizedTest
