@@ -45,7 +45,7 @@ final class MinimumReleaseTest {
     startPreviousRelease();
     upgradePeer("bonn");
     assertThat(readWarnings()).doesNotContain("minimum release");
-    assertThat(readMinimumRelease("bonn")).isZero();
+    assertThat(readMinimumRelease("bonn")).isEqualTo(Release.NUMBER - 1);
 
     upgradePeer("erfurt");
     waitUntilOutdated("gotha, halle, jena, weimar");
