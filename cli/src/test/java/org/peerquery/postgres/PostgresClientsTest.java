@@ -15,9 +15,11 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.dispatch.DispatchMode;
@@ -103,6 +106,46 @@ class PostgresClientsTest {
         assertThat(readCells(query.executeQuery(), "id", "title", "width", "sent", "Is Draft"))
             .isEqualTo(values);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void constantUnderACastHasItsValueInPostgres(String queryMode) throws SQLException {
+    Properties settings = new Properties();
+    settings.setProperty("preferQueryMode", queryMode);
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url, settings)) {
+      PreparedStatement query =
+          connection.prepareStatement(
+              """
+              SELECT id FROM letter WHERE sent = CAST(? AS date) AND sent >= ?::date AND "Is Draft" = ?
+              AND width = ? AND id = '01'::integer AND width < CAST(('3.50') AS numeric)
+              AND CAST(sent AS text) = ?
+              """);
+      Date day = Date.valueOf("1793-07-23");
+      List<Object> values = List.of(day, day, true, new BigDecimal("-12345.060"), day);
+      for (int index = 0; index < values.size(); index++) {
+        query.setObject(index + 1, values.get(index));
+      }
+      assertThat(readCells(query.executeQuery(), "id")).containsExactly(1L);
+      assertThatThrownBy(
+              () ->
+                  connection
+                      .createStatement()
+                      .executeQuery("SELECT id FROM letter WHERE id = 'one'::integer"))
+          .hasMessageContaining("one");
+    }
+  }
+
+  @Test
+  void timestampWithAnOffsetIsNotComparedAsText() throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
+      PreparedStatement query =
+          connection.prepareStatement("SELECT id FROM letter WHERE title >= ?");
+      query.setTimestamp(1, Timestamp.valueOf("1993-07-23 10:00:00"));
+      assertThatThrownBy(query::executeQuery).hasMessageContaining("LocalDateTime");
+      query.setString(1, "1993-07-23 10:00:00+00");
+      assertThat(query.executeQuery().next()).isTrue();
     }
   }
 

@@ -196,21 +196,14 @@ final class ExpressionReader {
       throw createUnsupportedNode(cast, line);
     }
     String typeName = cast.getColDataType().toString();
-    ValueType type =
-        switch (typeName.toUpperCase(Locale.ROOT)) {
-          case "TEXT", "VARCHAR" -> ValueType.TEXT;
-          case "INTEGER", "INT", "BIGINT" -> ValueType.INTEGER;
-          case "DECIMAL", "NUMERIC" -> ValueType.DECIMAL;
-          case "DATE" -> ValueType.DATE;
-          case "PERIOD" -> ValueType.PERIOD;
-          case "BOOLEAN" -> ValueType.BOOLEAN;
-          default ->
-              throw createUnsupported(
-                  line,
-                  "the type "
-                      + quoteExcerpt(typeName)
-                      + " is not supported; cast to TEXT, INTEGER, DECIMAL, DATE, PERIOD or BOOLEAN, without a length or precision");
-        };
+    ValueType type = CastTypes.findType(typeName);
+    if (type == null) {
+      throw createUnsupported(
+          line,
+          "the type "
+              + quoteExcerpt(typeName)
+              + " is not supported; cast to TEXT, INTEGER, DECIMAL, DATE, PERIOD or BOOLEAN, without a length or precision");
+    }
     if (cast.getFormat() != null
         || (cast.keyword != null
             && !cast.keyword.isEmpty()

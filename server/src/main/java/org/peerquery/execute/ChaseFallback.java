@@ -128,7 +128,11 @@ final class ChaseFallback {
    */
   void addRows(Execution execution, RootTables tables, Deadline deadline) {
     rowsByOrigin.forEach(
-        (origin, rows) -> addRows(execution, tables.getTable(origin.root()), origin.peer(), rows));
+        (origin, rows) -> {
+          RootTable table = tables.getTable(origin.root());
+          table.addChasedPeer(origin.peer());
+          addRows(execution, table, origin.peer(), rows);
+        });
     MappingGraph graph = plan.graph();
     plan.goalPlans()
         .forEach(

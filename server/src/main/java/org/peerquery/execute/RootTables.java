@@ -99,7 +99,7 @@ final class RootTables {
     tables.values().stream()
         .flatMap(table -> table.getPlan().derivations().stream())
         .flatMap(derivation -> derivation.join().components().stream())
-        .flatMap(component -> getTable(component.root()).getPlan().subqueries().stream())
-        .forEach(subquery -> execution.markUnreached(subquery.peer(), reason));
+        .flatMap(component -> getTable(component.root()).streamPeers())
+        .forEach(peer -> execution.markUnreached(peer, reason));
   }
 }

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Query;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.reference.CaseFile;
 
@@ -72,6 +75,27 @@ final class ChaseFallbackTest {
 
       assertThat(listCells(answer)).containsExactlyInAnyOrder("a0-a1", "c0-c1", "c1-c2", "c0-c2");
       assertThat(answer.unreached()).isEqualTo(Map.of("b", UnreachedReason.UNREACHABLE));
+    }
+  }
+
+  @Test
+  void chasedPeerIsUnreachedIfTheDeadlineEndsTheDerivationsFromItsRows() {
+    Map<String, CaseFile.Peer> peers = new TreeMap<>();
+    List.of("a", "b", "c", "d").forEach(name -> peers.put(name, createChain(name, 1)));
+    Map<String, String> mappings = new TreeMap<>(MAPPINGS);
+    mappings.put("a_to_d", "SET JOIN SCOPE NETWORK; INSERT INTO d.edge SELECT x, y FROM a.edge");
+    try (LocalNetwork network = createNetwork(peers, mappings)) {
+      Query query = network.parseQuery("d", ALL_EDGES, List.of());
+      assertThat(listCells(network.executeQuery("d", query, Map.of(), ExecutionLimits.DEFAULT)))
+          .contains("b0-b1");
+
+      Answer answer = network.executeStalledQuery("d", query, "c", 10_000);
+      assertThat(listCells(answer).contains("b0-b1") || answer.unreached().containsKey("b"))
+          .as("rows %s, unreached %s", answer.rows(), answer.unreached())
+          .isTrue();
+    } catch (PeerQueryException e) {
+      // A busy machine can use up the margin of the answer, and a refusal is truthful too.
+      assertThat(e.getCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
     }
   }
 

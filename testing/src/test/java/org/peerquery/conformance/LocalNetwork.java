@@ -5,8 +5,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.execute.QueryExecutor;
@@ -17,6 +20,7 @@ import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.rewrite.Planner;
@@ -102,6 +106,27 @@ public final class LocalNetwork implements AutoCloseable {
     return executors
         .computeIfAbsent(limits, _ -> new QueryExecutor(dispatcher, limits))
         .executeQuery(peer, query, planning.planQuery(graph, peer, query, deadline), deadline);
+  }
+
+  /** {@code stalledPeer} fails each request only after the deadline of the peers has passed. */
+  Answer executeStalledQuery(String peer, Query query, String stalledPeer, long timeoutMillis) {
+    QueryPlan plan = planning.planQuery(graph, peer, query, Deadline.afterMillis(TIMEOUT_MILLIS));
+    Deadline deadline = Deadline.afterMillis(timeoutMillis);
+    Deadline stallEnd = QueryBudget.createPeerDeadline(deadline).shortenBy(-10);
+    dispatcher.setFailures(Map.of(stalledPeer, 0));
+    Dispatcher stalling =
+        (asker, subqueries, selection, roundDeadline, listener) ->
+            dispatcher
+                .dispatchSubqueries(asker, subqueries, selection, roundDeadline, listener)
+                .thenApplyAsync(
+                    results -> results,
+                    CompletableFuture.delayedExecutor(
+                        subqueries.stream().anyMatch(each -> each.peer().equals(stalledPeer))
+                            ? stallEnd.getRemainingMillis()
+                            : 0,
+                        TimeUnit.MILLISECONDS));
+    return new QueryExecutor(stalling, ExecutionLimits.DEFAULT)
+        .executeQuery(peer, query, plan, deadline);
   }
 
   @Override

@@ -7,8 +7,10 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
 
 /** The PostgreSQL types of results and parameters, with their text and binary formats. */
 public enum PostgresType {
@@ -25,6 +27,11 @@ public enum PostgresType {
   NUMERIC(1700, "numeric", -1, "N");
 
   private static final LocalDate EPOCH = LocalDate.of(2000, 1, 1);
+
+  /** The JDBC driver sends a {@code java.sql.Timestamp} in this form, without a type. */
+  private static final Pattern TIMESTAMP_WITH_OFFSET =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?[+-]\\d\\d(:[1-5]\\d|:\\d\\d:\\d\\d)?");
 
   private final int oid;
   private final String sqlName;
@@ -83,12 +90,34 @@ public enum PostgresType {
     }
     PostgresType knownType = Objects.requireNonNullElse(type, TEXT);
     try {
-      return isBinary
-          ? knownType.decodeBinary(bytes)
-          : knownType.parseText(FrontendMessage.decodeText(bytes));
+      if (isBinary) {
+        return knownType.decodeBinary(bytes);
+      }
+      String text = FrontendMessage.decodeText(bytes);
+      // Timestamps are published as text without an offset, so the comparison would miss rows.
+      if (type == null && TIMESTAMP_WITH_OFFSET.matcher(text).matches()) {
+        throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+            "the parameter '%s' is a timestamp with an offset, but timestamps are published as text without one; pass a LocalDateTime, or a parameter of the type text"
+                .formatted(text));
+      }
+      return knownType.parseText(text);
     } catch (IllegalArgumentException | ArithmeticException | BufferUnderflowException _) {
       throw SqlState.INVALID_PARAMETER_VALUE.createError(
           "a parameter is not a finite value of its declared type " + knownType.sqlName);
+    }
+  }
+
+  /** Returns the query language's spelling of {@code text}, or null if that is no such value. */
+  public @Nullable String findCanonicalText(String text) {
+    try {
+      Object value =
+          this == DATE ? Values.parseCanonical(ValueType.DATE, text.strip()) : parseText(text);
+      return value == null
+          ? null
+          : Values.formatValue(
+              value instanceof BigDecimal number ? number.stripTrailingZeros() : value);
+    } catch (IllegalArgumentException | ArithmeticException _) {
+      return null;
     }
   }
 

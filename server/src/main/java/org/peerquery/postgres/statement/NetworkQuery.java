@@ -11,13 +11,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.postgres.protocol.Field;
 import org.peerquery.postgres.protocol.PostgresType;
@@ -27,10 +27,6 @@ import org.peerquery.postgres.syntax.TokenList;
 
 /** A query over the peer's layout, which takes the same path as {@code POST /v1/query}. */
 final class NetworkQuery implements Statement {
-  /** The JDBC driver sends a {@code java.sql.Date} in this form, without a type. */
-  private static final Pattern DATE_WITH_OFFSET =
-      Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}$");
-
   /** As for the body of an HTTP request. */
   private static final int MAX_REQUEST_BYTES = 4 << 20;
 
@@ -50,6 +46,9 @@ final class NetworkQuery implements Statement {
 
   /** The index of the client's parameter for each {@code ?} of {@code sql}. */
   private final List<Integer> parameterIndexes = new ArrayList<>();
+
+  /** The type to which each {@code ?} is cast, or else text. */
+  private final List<ValueType> parameterCastTypes = new ArrayList<>();
 
   private final Set<Integer> rowCountIndexes = new HashSet<>();
 
@@ -73,9 +72,17 @@ final class NetworkQuery implements Statement {
       }
       endIndex = token.endIndex();
       switch (token.kind()) {
-        case STRING -> text.append(token.quoteValue("'"));
+        case STRING -> {
+          String spelling =
+              ConstantSpellings.normalizeSpelling(
+                  token.value(),
+                  ConstantSpellings.findCastType(tokens, index),
+                  ErrorCode.INVALID_SQL);
+          text.append(new Token(token.kind(), spelling, 0, 0).quoteValue("'"));
+        }
         case PARAMETER -> {
           text.append('?');
+          parameterCastTypes.add(ConstantSpellings.findCastType(tokens, index));
           parameterIndexes.add(Integer.parseInt(token.value()) - 1);
           if (Set.of("limit", "offset").contains(tokens.getKeyword(index - 1))) {
             rowCountIndexes.add(parameterIndexes.getLast());
@@ -197,23 +204,14 @@ final class NetworkQuery implements Statement {
 
   private Binding bindParameters(List<@Nullable Object> parameters, Layout layout) {
     List<@Nullable Object> values = new ArrayList<>();
-    parameterIndexes.forEach(index -> values.add(parameters.get(index)));
-    try {
-      return bindValues(values, layout);
-    } catch (PeerQueryException failure) {
-      if (failure.getCode() != ErrorCode.INVALID_PARAMETER) {
-        throw failure;
-      }
-      values.replaceAll(
-          value ->
-              value instanceof String text
-                  ? DATE_WITH_OFFSET.matcher(text).replaceFirst("$1")
-                  : value);
-      return bindValues(values, layout);
+    for (int index = 0; index < parameterIndexes.size(); index++) {
+      Object value = parameters.get(parameterIndexes.get(index));
+      values.add(
+          value instanceof String text
+              ? ConstantSpellings.normalizeSpelling(
+                  text, parameterCastTypes.get(index), ErrorCode.INVALID_PARAMETER)
+              : value);
     }
-  }
-
-  private Binding bindValues(List<@Nullable Object> values, Layout layout) {
     Backend backend = session.backend;
     var columns =
         CompletableFuture.supplyAsync(
