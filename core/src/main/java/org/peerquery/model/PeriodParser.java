@@ -17,7 +17,7 @@ final class PeriodParser {
   private static final int DAY_LENGTH = "YYYY-MM-DD".length();
 
   /** EDTF numbers spring, summer, autumn and winter in place of the month. */
-  private static final int FIRST_SEASON = 21;
+  static final int FIRST_SEASON = 21;
 
   private static final int LAST_SEASON = 24;
 
@@ -26,7 +26,7 @@ final class PeriodParser {
 
   private static final Pattern TIMESTAMP =
       Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)" + DatePeriod.TIME_SUFFIX);
-  private static final String APPROXIMATION_PREFIX = "(?:(?:um|circa|ca|c) |ca?\\. ?)?";
+  static final String APPROXIMATION_PREFIX = "(?:(?:um|circa|ca|c) |ca?\\. ?)?";
   private static final Pattern DATE =
       Pattern.compile(
           APPROXIMATION_PREFIX
@@ -49,6 +49,14 @@ final class PeriodParser {
     if (text.length() > MAX_LENGTH) {
       return null;
     }
+    DatePeriod period = parseNumericPeriod(text);
+    return period != null || text.chars().noneMatch(Character::isDigit)
+        ? period
+        : WordedPeriodParser.parsePeriod(text);
+  }
+
+  /** Parses the spellings that {@link WordedPeriodParser} does not add. */
+  static @Nullable DatePeriod parseNumericPeriod(String text) {
     DatePeriod years =
         isNumericDate(text) && !exceedsLastMonth(text) ? null : parseAbbreviatedRange(text);
     if (years != null) {
@@ -166,7 +174,7 @@ final class PeriodParser {
   }
 
   /** A {@code month} or {@code day} of 0 is unknown. */
-  private static @Nullable DatePeriod createPartialDate(int year, int month, int day) {
+  static @Nullable DatePeriod createPartialDate(int year, int month, int day) {
     if (year == 0 || day > 31) {
       return null;
     }

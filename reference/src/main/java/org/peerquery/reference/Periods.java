@@ -3,6 +3,8 @@ package org.peerquery.reference;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -17,6 +19,27 @@ final class Periods {
   private static final List<String> PREFIXES =
       List.of("UM ", "CIRCA ", "CA. ", "CA.", "CA ", "C. ", "C.", "C ");
   private static final List<Integer> SEASON_MONTHS = List.of(3, 6, 9, 12);
+
+  /** The twelve months, then the four seasons. */
+  private static final List<String> MONTH_PATTERNS =
+      List.of(
+          "JAN(UARY?|VIER)?|JÄNNER",
+          "FEB(RUARY?)?|FÉVRIER",
+          "MAR(CH|S)?|MÄRZ",
+          "APR(IL)?|AVRIL",
+          "MA[YI]",
+          "JUN[EI]?|JUIN",
+          "JUL[YI]?|JUILLET",
+          "AUG(UST)?|AOÛT",
+          "SEP(T(EMBER|EMBRE)?)?",
+          "O[CK]T(OBER)?|OCTOBRE",
+          "NOV(EMBER|EMBRE)?",
+          "DE[CZ](EMBER)?|DÉCEMBRE",
+          "SPRING|FRÜH(LING|JAHR)|PRINTEMPS",
+          "S[UO]MMER|ÉTÉ",
+          "AUTUMN|FALL|HERBST|AUTOMNE",
+          "WINTER|HIVER");
+
   private static final Pattern PARTIAL_DATE =
       Pattern.compile("(?!0000)([0-9]{4})(?:-([0-9]{2})(?:-([0-2][0-9]|3[01]))?)?");
   private static final Pattern ABBREVIATED_RANGE =
@@ -69,6 +92,86 @@ final class Periods {
     if (text.length() > MAX_LENGTH) {
       return null;
     }
+    Days days = parseNumericDays(text);
+    if (days != null) {
+      return days;
+    }
+    if (!text.matches("\\[.*]")) {
+      return parsePhrase(text);
+    }
+    String content = text.substring(1, text.length() - 1);
+    List<@Nullable Days> members = new ArrayList<>();
+    members.add(parsePhrase(content));
+    if (members.getFirst() == null) {
+      members.clear();
+      for (String member : content.split(", ?", -1)) {
+        members.add(parsePhrase(member.replace("..", "/")));
+      }
+    }
+    LocalDate first = LocalDate.MAX;
+    LocalDate last = LocalDate.MIN;
+    for (Days member : members) {
+      if (member == null) {
+        return null;
+      }
+      first = Collections.min(List.of(first, member.first));
+      last = Collections.max(List.of(last, member.last));
+    }
+    return joinDays(new Days(first, last), new Days(first, last));
+  }
+
+  private static @Nullable Days parsePhrase(String text) {
+    String[] words = text.toLowerCase(Locale.ROOT).split(" ", 2);
+    if (words.length == 2 && List.of("before", "vor", "avant").contains(words[0])) {
+      return joinDays(ALL_DAYS, parseNumericDays(removeWords(words[1])));
+    }
+    if (words.length == 2 && List.of("after", "nach", "après").contains(words[0])) {
+      return joinDays(parseNumericDays(removeWords(words[1])), ALL_DAYS);
+    }
+    return parseNumericDays(removeWords(text));
+  }
+
+  /** Rewrites a date with the name of a month or season, or two years, to a numeric spelling. */
+  private static String removeWords(String text) {
+    if (text.length() < 3) {
+      return "";
+    }
+    if (text.matches("[1-9][0-9]{3}[/–][01][0-9]")
+        && text.substring(5).compareTo(text.substring(2, 4)) > 0) {
+      return text.substring(0, 4) + "/" + text.substring(0, 2) + text.substring(5);
+    }
+    String upper = text.toUpperCase(Locale.ROOT);
+    String prefix = PREFIXES.stream().filter(upper::startsWith).findFirst().orElse("");
+    // The order becomes year, name and day.
+    String[] words =
+        upper
+            .substring(prefix.length())
+            .replaceFirst("[?]\\z", "")
+            .replaceFirst("^([0-9]{1,2})[.]? ([^ ]+) ([0-9]{4})\\z", "$3 $2 $1")
+            .replaceFirst("^([^ 0-9]+) ([0-9]{1,2}),? ([0-9]{4})\\z", "$3 $1 $2")
+            .replaceFirst("^([^ 0-9]+) ([0-9]{4})\\z", "$2 $1")
+            .split(" ", -1);
+    if (words.length < 2
+        || words.length > 3
+        || !words[0].matches("[1-9][0-9]{3}")
+        || (words.length == 3 && !words[2].matches("(?!0+\\z)[0-9]{1,2}"))) {
+      return text;
+    }
+    for (int index = 0; index < MONTH_PATTERNS.size(); index++) {
+      if (words[1].matches("(" + MONTH_PATTERNS.get(index) + ")[.]?")) {
+        int year = Integer.parseInt(words[0]);
+        int month = index < 12 ? index + 1 : index + 9;
+        String date = String.format(Locale.ROOT, "%d-%02d", year, month);
+        if (words.length == 3) {
+          return String.format(Locale.ROOT, "%s-%02d", date, Integer.parseInt(words[2]));
+        }
+        return (month == 24 ? String.format(Locale.ROOT, "%04d-24", year - 1) : date) + "/" + date;
+      }
+    }
+    return text;
+  }
+
+  private static @Nullable Days parseNumericDays(String text) {
     if (text.matches("[1-9][0-9]?")) {
       return parsePartialDate("0".repeat(4 - text.length()) + text);
     }

@@ -43,6 +43,31 @@ final class PeriodsTest {
     assertThat(periodCount).isGreaterThan(2_000);
   }
 
+  @Test
+  void bothParsersReadRandomWordedSpellingsAlike() {
+    List<List<String>> parts =
+        List.of(
+            List.of("", "", "", "vor ", "After ", "um ", "ca.", "..", "1542,", "1542-03, "),
+            List.of("", "", "", "5 ", "05. ", "31. ", "0 ", "1793 "),
+            List.of("", "", "Herbst ", "winter ", "März ", "Sept. ", "juin ", "Easter ", "Feb"),
+            List.of("", "", "", "5, ", "30 "),
+            List.of("1793", "1793", "1921", "1000", "9999", "950", "9", "1905/06", "1910–06", ""),
+            List.of("", "", "", "?", "..", "..1800", "-06"));
+    Random random = new Random(1);
+    int periodCount = 0;
+    for (int index = 0; index < 30_000; index++) {
+      StringBuilder date = new StringBuilder();
+      parts.forEach(choices -> date.append(choices.get(random.nextInt(choices.size()))));
+      String text = random.nextBoolean() ? date.toString() : "[" + date + "]";
+      String canonical = DatePeriod.normalizeSpelling(text);
+      assertThat(Periods.applyFunction(PeriodFunction.PERIOD, List.of(text)))
+          .as(text)
+          .isEqualTo(canonical);
+      periodCount += canonical == null ? 0 : 1;
+    }
+    assertThat(periodCount).isGreaterThan(2_000);
+  }
+
   private static String generateDate(Random random) {
     StringBuilder text = new StringBuilder();
     for (List<String> choices : DATE_PARTS) {
