@@ -15,3 +15,12 @@ tests:
       - expr: count(ALERTS{alertname="PeerqueryNoVoterMajority", alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: "{}", value: 1}]
+  - name: a refresh keeps failing
+    interval: 1m
+    input_series:
+      - series: peerquery_publish_failing
+        values: 1x20
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="PeerqueryPublishFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: "{}", value: 1}]

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is not ready. 'peerquery status' names the cause."
+      - alert: PeerqueryPublishFailing
+        expr: peerquery_publish_failing > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot publish, so withdrawn records stay visible. 'peerquery status' names the cause."
       - alert: PeerqueryOwnMappingNeedsRepair
         expr: peerquery_mappings_broken + peerquery_mappings_suspended + peerquery_mappings_suspected > 0
         for: 5m

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     description =
         "Prints a peer's readiness, reachability, roles and view of the registry, why its subqueries stall, and what its database holds that is not published.",
     footer =
-        "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
+        "%nExit status: 0 if all is well; 3 if the peer is not ready, cannot publish, withholds a table or has a mapping that needs repair; 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
   private static final long RESPONSE_MARGIN_SECONDS = 30;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
@@ -76,16 +76,19 @@ final class StatusCommand extends ClientCommand {
           "this peer has no usable snapshot. Check the database, then run `peerquery peer publish`");
     }
     printReachability(reachability);
-    printPublishStatus(client);
+    boolean hasProblem = printPublishStatus(client);
+    hasProblem |= !status.path("ready").asBoolean() || !status.path("mapping_problems").isEmpty();
     try {
-      printLayoutStatus(
+      JsonNode layout =
           client
               .withTimeout(Duration.ofSeconds(Math.max(0, scanSeconds) + RESPONSE_MARGIN_SECONDS))
-              .getJson("/v1/layout/status?scan_seconds=" + scanSeconds));
+              .getJson("/v1/layout/status?scan_seconds=" + scanSeconds);
+      printLayoutStatus(layout);
+      hasProblem |= !layout.path("problems").isEmpty();
     } catch (PeerQueryException e) {
       printLine("lost_values", "unknown: " + e.getMessage());
     }
-    return status.path("ready").asBoolean() ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+    return hasProblem ? Main.EXIT_PARTIAL : Main.EXIT_SUCCESS;
   }
 
   private static boolean lacksSnapshot(JsonNode status) {
@@ -123,13 +126,14 @@ final class StatusCommand extends ClientCommand {
     printLine("  cure", stall.path("cure").asText());
   }
 
-  private void printPublishStatus(PeerClient client) throws IOException {
+  /** Returns whether the last publish failed or the refresh is suspended. */
+  private boolean printPublishStatus(PeerClient client) throws IOException {
     JsonNode publish;
     try {
       publish = client.getJson("/v1/publish");
     } catch (PeerQueryException e) {
       // A query token may not read this.
-      return;
+      return false;
     }
     if (publish.hasNonNull("progress")) {
       JsonNode progress = publish.path("progress");
@@ -148,6 +152,7 @@ final class StatusCommand extends ClientCommand {
     if (publish.hasNonNull("problem")) {
       printField("publish_problem", publish.path("problem"));
     }
+    return publish.hasNonNull("problem");
   }
 
   private void printLayoutStatus(JsonNode layout) {

@@ -185,7 +185,7 @@ final class CommandNetwork implements AutoCloseable {
     client.close();
   }
 
-  private PeerClient getClient(String peer) throws IOException {
+  PeerClient getClient(String peer) throws IOException {
     return client
         .withPeer(getUrl(peer), readToken(peer))
         .withTimeout(Duration.ofMillis(2 * QUERY_TIMEOUT_MILLIS));

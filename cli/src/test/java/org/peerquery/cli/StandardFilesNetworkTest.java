@@ -56,6 +56,12 @@ class StandardFilesNetworkTest {
       }
 
       assertThat(network.callPeer("edition", "peer publish").err()).contains("`source`", "b.xml");
+      assertThat(network.callPeer("edition", "status").exitStatus()).isEqualTo(3);
+      assertThat(network.getClient("edition").requestText("GET", "/metrics", ""))
+          .contains("peerquery_publish_failing 1");
+      checkSuccess(network.callPeer("archive", "status"));
+      assertThat(network.getClient("archive").requestText("GET", "/metrics", ""))
+          .contains("peerquery_publish_failing 0");
       Files.writeString(
           findingAid,
           Files.readString(findingAid).replace("id=\"ceres\"", "audience=\"internal\""));

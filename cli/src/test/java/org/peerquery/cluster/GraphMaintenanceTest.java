@@ -275,6 +275,7 @@ class GraphMaintenanceTest {
 
     executeSql(database, rename);
     waitForMetric("hub", "mappings_broken 1");
+    assertThat(runAtPeer("hub", "status").exitStatus()).isEqualTo(3);
     assertThat(runAtPeer("hub", "network", "check").exitStatus()).isEqualTo(3);
     CommandResult status = runAtPeer("museum", "network", "status");
     assertThat(status.exitStatus()).isEqualTo(3);

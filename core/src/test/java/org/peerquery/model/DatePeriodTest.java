@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DatePeriodTest {
   @ParameterizedTest
@@ -115,6 +116,12 @@ final class DatePeriodTest {
       })
   void rejectsOtherText(String text) {
     assertThat(DatePeriod.parsePeriod(text)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("a date in an unlisted spelling is no period, so OVERLAPS misses it")
+  void readsADateInAnUnlistedSpelling() {
+    assertThat(DatePeriod.parsePeriod("Easter 1925")).isNotNull();
   }
 
   @Test

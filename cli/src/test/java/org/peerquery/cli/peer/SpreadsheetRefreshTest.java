@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Layout;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -79,6 +80,15 @@ class SpreadsheetRefreshTest extends ImportFixture {
     assertThat(runImport().contains("read as NULL")).isEqualTo(expectedRows.contains("null"));
     assertThat(String.join(" ", readPublishedRows())).isEqualTo(expectedRows);
     assertThat(queryCatalog("SELECT title FROM photos WHERE value IS NULL")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a kept type has no value for this cell")
+  void publishesANewCellOfAnotherType() throws Exception {
+    replaceFirstImport("a;1790");
+    writePhotos("a;1790 / b;um 1790");
+    runImport();
+    assertThat(readPublishedRows()).doesNotContain("[b, null]");
   }
 
   @Test

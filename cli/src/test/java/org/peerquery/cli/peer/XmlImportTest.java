@@ -40,7 +40,7 @@ class XmlImportTest extends ImportFixture {
         .containsExactly(
             "zach|null|null|fonds|1786-01-01/1806-12-31|Observatory Archive",
             "zach.notebooks|zach|1|series|null|Observatory Archive",
-            "zach.ceres|zach.notebooks|1|file|1801|Observatory Archive");
+            "zach.ceres|zach.notebooks|1|file|1801-12|Observatory Archive");
     assertThat(queryCatalog("SELECT * FROM unit_agent"))
         .containsExactly(
             "zach|creator|Zach, Franz Xaver von|https://d-nb.info/gnd/118808389",
