@@ -184,8 +184,7 @@ final class QueryProtocol {
     int parameterCount = Math.max(declaredCount, parts.getFirst().countParameters());
     List<Integer> oids = new ArrayList<>();
     while (oids.size() < parameterCount) {
-      int oid = oids.size() < declaredCount ? message.readInt() : 0;
-      oids.add(oid == 0 ? PostgresType.TEXT.getOid() : oid);
+      oids.add(oids.size() < declaredCount ? message.readInt() : PostgresType.UNSPECIFIED_OID);
     }
     return new Prepared(
         session.parseStatement(parts.getFirst(), this::closeStatements),
@@ -231,7 +230,10 @@ final class QueryProtocol {
     Prepared prepared = getPrepared(message.readString());
     List<Field> fields = prepared.statement.predictFields(prepared.parameterOids);
     prepared.describedFields = fields;
-    writer.writeParameterDescription(prepared.parameterOids);
+    writer.writeParameterDescription(
+        prepared.parameterOids.stream()
+            .map(oid -> oid == PostgresType.UNSPECIFIED_OID ? PostgresType.TEXT.getOid() : oid)
+            .toList());
     writer.writeRowDescription(fields, Formats.TEXT);
   }
 

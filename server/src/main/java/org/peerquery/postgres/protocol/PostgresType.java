@@ -26,6 +26,9 @@ public enum PostgresType {
   DATE(1082, "date", 4, "D"),
   NUMERIC(1700, "numeric", -1, "N");
 
+  /** A parameter without a type is read as text. */
+  public static final int UNSPECIFIED_OID = 0;
+
   private static final LocalDate EPOCH = LocalDate.of(2000, 1, 1);
 
   /** The JDBC driver sends a {@code java.sql.Timestamp} in this form, without a type. */
@@ -83,7 +86,7 @@ public enum PostgresType {
    */
   public static Object decodeParameter(int oid, ByteBuffer bytes, boolean isBinary) {
     PostgresType type = findType(oid);
-    if (type == null && isBinary) {
+    if (type == null && isBinary && oid != UNSPECIFIED_OID) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "a binary parameter has the type with OID %d; pass text, a number, a date or a boolean"
               .formatted(oid));
