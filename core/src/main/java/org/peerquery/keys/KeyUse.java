@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
@@ -349,6 +350,29 @@ public record KeyUse(int ruleIndex, Rule rule, int column, ValueType valueType) 
     return new RowColumn(
         Expressions.listFromIndexes(getArguments()).indexOf(column.fromIndex()),
         new ColumnId(getTableIndex(column.fromIndex()), column.columnIndex()));
+  }
+
+  /**
+   * Returns whether the rule reads only the arguments' columns of the key's row, and has an inner
+   * join on each. It then yields what a rule from the foreign key does.
+   */
+  boolean onlyJoinsOnKey() {
+    List<Expression> references = Expressions.listReferences(getArguments());
+    List<Expression> expressions = new ArrayList<>(getSelect().outputs());
+    List<Expression> joinedColumns = new ArrayList<>();
+    Conditions.listComparisons(getSelect())
+        .forEach(comparison -> expressions.addAll(Conditions.listOperands(comparison)));
+    Stream.concat(
+            Stream.of(getSelect().where()),
+            getSelect().from().stream().filter(from -> !from.optional()).map(Select.From::on))
+        .flatMap(condition -> Conditions.listConjuncts(condition).stream())
+        .filter(Condition.Equal.class::isInstance)
+        .forEach(equality -> joinedColumns.addAll(Conditions.listOperands(equality)));
+    int fromIndex = findFromIndex();
+    return joinedColumns.containsAll(references)
+        && Expressions.listReferences(expressions).stream()
+            .allMatch(
+                each -> Expressions.getFromIndex(each) != fromIndex || references.contains(each));
   }
 
   /** Returns whether the rule joins the key's table to itself on a column of the key. */

@@ -2,6 +2,7 @@ package org.peerquery.keys;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
@@ -15,6 +16,7 @@ public final class MappingKey {
   private final boolean ambiguous;
   private final boolean declaredByValue;
   private final List<List<KeyUse>> groups;
+  private final @Nullable MappingKey rowKey;
 
   MappingKey(
       String label,
@@ -23,6 +25,18 @@ public final class MappingKey {
       boolean ambiguous,
       boolean declaredByValue,
       List<List<KeyUse>> groups) {
+    this(label, description, clause, ambiguous, declaredByValue, groups, null);
+  }
+
+  private MappingKey(
+      String label,
+      String description,
+      KeyClause clause,
+      boolean ambiguous,
+      boolean declaredByValue,
+      List<List<KeyUse>> groups,
+      @Nullable MappingKey rowKey) {
+    this.rowKey = rowKey;
     this.label = label;
     this.description = description;
     this.clause = clause;
@@ -116,6 +130,23 @@ public final class MappingKey {
         KeyUse.groupBySignature(KeyUse.unifyTypes(uses, targetLayout)));
   }
 
+  /**
+   * Returns the key of those uses that split one source row, if this key has clause 4 only because
+   * other uses refer to that row by value. Otherwise returns null.
+   */
+  public @Nullable MappingKey getRowKey() {
+    return rowKey;
+  }
+
+  /** Returns the {@link #getRowKey row key}, or else this key. */
+  public MappingKey getRowKeyOrSelf() {
+    return rowKey == null ? this : rowKey;
+  }
+
+  MappingKey withRowKey(@Nullable MappingKey key) {
+    return new MappingKey(label, description, clause, ambiguous, declaredByValue, groups, key);
+  }
+
   /** Returns whether it has clause 2 or 3, and so keeps apart stored rows with one value. */
   boolean separatesEqualValues() {
     return clause == KeyClause.ROW || clause == KeyClause.LOOKUP;
@@ -131,6 +162,7 @@ public final class MappingKey {
         declaredByValue,
         KeyUse.groupBySignature(
             KeyUse.unifyTypes(
-                Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)));
+                Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)),
+ rowKey);
   }
 }

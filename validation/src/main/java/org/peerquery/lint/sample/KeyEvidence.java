@@ -188,7 +188,8 @@ final class KeyEvidence {
   /** Finds the keys of clause 2 whose values repeat in the source. */
   private void findDuplicatedKeys() {
     Layout target = graph.getLayout(mapping.target());
-    for (MappingKey key : KeyClassifier.classifyKeys(mapping, layout, target)) {
+    for (MappingKey classified : KeyClassifier.classifyKeys(mapping, layout, target)) {
+      MappingKey key = classified.getRowKeyOrSelf();
       if (key.getClause() == KeyClause.ROW) {
         key.getUses().stream()
             .filter(use -> use.isParent(target))
