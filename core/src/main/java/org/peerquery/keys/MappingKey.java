@@ -78,10 +78,14 @@ public final class MappingKey {
     return ambiguous;
   }
 
+  /** Returns the statement that makes this key join by value, and changes no other key. */
+  public String formatValueSetting() {
+    return "SET KEYS BY VALUE FOR " + description.replaceFirst("^(natural )?key ", "") + ";";
+  }
+
   /** Returns the error for an {@link #isAmbiguous ambiguous} key of {@code mapping}. */
   public String describeAmbiguity(Mapping mapping) {
-    String valueSetting =
-        "SET KEYS BY VALUE FOR " + description.replaceFirst("^(natural )?key ", "") + ";";
+    String valueSetting = formatValueSetting();
     return "ambiguous_key: several rules make the "
         + description
         + " from shared columns that are no key of "
@@ -92,7 +96,7 @@ public final class MappingKey {
                 + valueSetting
             : "begin the mapping with SET KEYS BY ROW; if each row is its own record and all uses of the key read the same columns, or with "
                 + valueSetting
-                + " if those rows are one record (SET KEYS BY VALUE; says so of every key)");
+                + " if those rows are one record");
   }
 
   /** Returns whether {@code SET KEYS BY VALUE} applies to it, with or without {@code FOR}. */

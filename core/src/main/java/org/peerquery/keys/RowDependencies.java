@@ -45,6 +45,21 @@ public final class RowDependencies {
         .toList();
   }
 
+  /** Returns {@code columns}, and those that the joins of {@code select} equate with them. */
+  static Set<Expression> collectEqualColumns(List<Expression> columns, Select select) {
+    Set<Expression> equal = new HashSet<>(columns);
+    for (int count = 0; count < equal.size(); ) {
+      count = equal.size();
+      for (Condition conjunct : Conditions.listConjuncts(select)) {
+        if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+            && (equal.contains(left) || equal.contains(right))) {
+          equal.addAll(List.of(left, right));
+        }
+      }
+    }
+    return equal;
+  }
+
   private static boolean isKnown(ColumnRef column, Set<Expression> known) {
     return known.contains(column) || known.contains(new Expression.WholeRow(column.fromIndex()));
   }

@@ -67,7 +67,9 @@ final class KeyCheck {
                   + rowKeys.stream()
                       .map(MappingKey::getDescription)
                       .collect(Collectors.joining(" and the "))
-                  + ", so answers can differ from those of release 0.1.0, which merged them; begin the mapping with SET KEYS BY ROW; to confirm this, or with SET KEYS BY VALUE; if the source spreads one record over several rows"));
+                  + ", so answers can differ from those of release 0.1.0, which merged them; begin the mapping with SET KEYS BY ROW; to confirm this, or with "
+                  + rowKeys.stream().map(MappingKey::formatValueSetting).collect(Collectors.joining(" or "))
+                  + " if the source spreads one record over several rows"));
     }
     return findings;
   }

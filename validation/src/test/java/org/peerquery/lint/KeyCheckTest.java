@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.sql.TestLayouts;
@@ -33,9 +32,9 @@ final class KeyCheckTest {
             "line 1",
             "ambiguous_key",
             "key 'item'",
-            "SET KEYS BY VALUE;",
             "SET KEYS BY ROW;",
-            "SET KEYS BY VALUE FOR 'item';");
+            "SET KEYS BY VALUE FOR 'item';")
+        .hasMessageNotContaining("SET KEYS BY VALUE;");
     assertThat(graph.saveMapping("SET KEYS BY VALUE FOR 'item';" + AMBIGUOUS)).isEmpty();
     assertThat(graph.saveMapping("SET KEYS BY ROW;" + AMBIGUOUS)).isEmpty();
     assertThat(graph.saveMapping("SET KEYS BY VALUE;" + AMBIGUOUS)).isEmpty();
@@ -82,12 +81,14 @@ final class KeyCheckTest {
   }
 
   @Test
-  void acceptsAKeyWhoseValueHasARowOfItsOwn() {
-    assertThat(graph.saveMapping(addBoxPeers() + BOX_RULE)).isEmpty();
+  void acceptsAKeyWhoseValueHasARowOfItsOwnOnceTheMappingDecides() {
+    String rules = addBoxPeers() + BOX_RULE;
+    assertThatThrownBy(() -> graph.saveMapping(rules)).hasMessageContaining("ambiguous_key");
+    assertThat(graph.saveMapping("SET KEYS BY VALUE FOR 'box';" + rules)).isEmpty();
+    assertThat(graph.saveMapping("SET KEYS BY ROW;" + rules)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("the same rules key an entity by its name, so only the sample checks them")
   void refusesAKeyThatLinksJoinedRowsToALetterWithOnlyItsBox() {
     String rules = addBoxPeers() + BOX_RULE.replace("q.box", "q.letter");
     graph.addPeers(

@@ -202,9 +202,9 @@ final class KeyEvidence {
                         key.getDescription(),
                         ("several rules make the %s (first on line %d) from shared columns, and %s stores several rows with %s."
                                 + " Begin the mapping with SET KEYS BY ROW; if each of those rows is its own record, or with"
-                                + " SET KEYS BY VALUE; if they are one")
+                                + " %s if they are one")
                             .formatted(
-                                key.getDescription(), key.getLine(), mapping.source(), duplicate)));
+                                key.getDescription(), key.getLine(), mapping.source(), duplicate, key.formatValueSetting())));
       }
     }
   }
