@@ -20,7 +20,8 @@ record ProblemIndex(
     long version, Map<String, List<RegistryProto.MappingProblems.Problem>> problemsByTarget) {
   static final ProblemIndex EMPTY = new ProblemIndex(0, Map.of());
 
-  static ProblemIndex ofState(RegistryState state) {
+  /** {@code keyProblems} are those of an {@link AmbiguousKeyScanner}, for any version. */
+  static ProblemIndex ofState(RegistryState state, Map<Change.MappingChange, String> keyProblems) {
     Map<String, List<RegistryProto.MappingProblems.Problem>> problemsByTarget = new HashMap<>();
     for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
       if (revision.change() instanceof Change.MappingChange mapping && mapping.isSuspended()) {
@@ -37,6 +38,9 @@ record ProblemIndex(
         // An upgrade breaks such a mapping without a change, so no revision records the problem.
         String error =
             MappingParser.findCommentError(mapping.name(), Objects.requireNonNull(mapping.sql()));
+        if (error == null) {
+          error = keyProblems.get(mapping);
+        }
         if (error != null && !isRecordedAsBroken(state, mapping.name())) {
           addProblem(problemsByTarget, mapping, error);
         }
@@ -90,12 +94,14 @@ record ProblemIndex(
 
   /**
    * Returns null unless this version is newer than {@code known}, and has other problems for {@code
-   * target}.
+   * target}, or is the same and has more. A scan for ambiguous keys adds some without a version.
    */
   RegistryProto.@Nullable MappingProblems findChangedProblems(
       String target, RegistryProto.MappingProblems known) {
     var problems = problemsByTarget.getOrDefault(target, List.of());
-    return version <= known.getVersion() || problems.equals(known.getProblemsList())
+    return version < known.getVersion()
+            || (version == known.getVersion() && problems.size() <= known.getProblemsCount())
+            || problems.equals(known.getProblemsList())
         ? null
         : RegistryProto.MappingProblems.newBuilder()
             .setVersion(version)

@@ -44,7 +44,10 @@ final class Watches {
   private final Map<Object, Watch> watchesByKey = new ConcurrentHashMap<>();
 
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
-  private volatile ProblemIndex problemIndex = ProblemIndex.EMPTY;
+  private volatile CachedProblems cachedProblems = new CachedProblems(ProblemIndex.EMPTY, Map.of());
+  private final AmbiguousKeyScanner keyScanner;
+
+  private record CachedProblems(ProblemIndex index, Map<Change.MappingChange, String> keyProblems) {}
 
   private record Watch(
       String sender, RegistryProto.WatchRequest known, CompletableFuture<byte[]> reply) {}
@@ -76,6 +79,11 @@ final class Watches {
     this.timer = timer;
     this.statuses = statuses;
     this.states = states;
+    keyScanner =
+        new AmbiguousKeyScanner(
+            states,
+            task -> Thread.ofPlatform().daemon().name("registry-key-scan").start(task),
+            this::answerOutdatedWatches);
   }
 
   CompletableFuture<byte[]> handleWatch(Message request) {
@@ -158,12 +166,17 @@ final class Watches {
 
   ProblemIndex getProblemIndex() {
     RegistryState state = states.get();
-    ProblemIndex current = problemIndex;
-    if (current.version() != state.getVersion()) {
-      current = state.getVersion() == 0 ? ProblemIndex.EMPTY : ProblemIndex.ofState(state);
-      problemIndex = current;
+    Map<Change.MappingChange, String> keyProblems = keyScanner.getProblems();
+    CachedProblems cached = cachedProblems;
+    if (state.getVersion() == 0) {
+      return ProblemIndex.EMPTY;
     }
-    return current;
+    if (cached.index().version() != state.getVersion() || !cached.keyProblems().equals(keyProblems)) {
+      cached = new CachedProblems(ProblemIndex.ofState(state, keyProblems), keyProblems);
+      cachedProblems = cached;
+      keyScanner.startScan();
+    }
+    return cached.index();
   }
 
   private ManifestIndex getIndex() {

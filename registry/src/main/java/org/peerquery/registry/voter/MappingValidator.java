@@ -114,11 +114,19 @@ final class MappingValidator {
     }
     if (!put.reportsWarnings() && isFirstLoad(state, author, changes)) {
       graphValidator.checkMappings(graph, put.sqlByName().keySet());
+      checkKeys(graph, changes);
       return Proposal.createWithoutWarnings(changes);
     }
     List<String> warnings = graphValidator.checkEdit(graph, put.sqlByName().keySet(), previous);
     // The checks accept the rules of the previous version, but a new revision would count as
     // broken.
+    checkKeys(graph, changes);
+    checkRetainedLinks(state, changes, graph, previous);
+    return new Proposal(changes, warnings);
+  }
+
+  /** Refuses each mapping of {@code changes} that would count as broken for an ambiguous key. */
+  private static void checkKeys(MappingGraph graph, List<Change> changes) {
     for (Change change : changes) {
       String problem =
           change instanceof Change.MappingChange mapping
@@ -128,8 +136,6 @@ final class MappingValidator {
         throw new PeerQueryException(ErrorCode.INVALID_MAPPING, problem);
       }
     }
-    checkRetainedLinks(state, changes, graph, previous);
-    return new Proposal(changes, warnings);
   }
 
   /** Repeats the checks of an edit with the rules that relay rows through retained layouts. */
@@ -220,7 +226,9 @@ final class MappingValidator {
   /** Validates the mappings of a new network, whatever their targets. */
   List<Change> validateBootstrap(RegistryState state, Map<String, String> sqlByName) {
     List<Change> changes = List.copyOf(parseChanges(state, sqlByName, OptionalLong.empty()));
-    graphValidator.checkMappings(compileWithChanges(state, changes), sqlByName.keySet());
+    MappingGraph graph = compileWithChanges(state, changes);
+    graphValidator.checkMappings(graph, sqlByName.keySet());
+    checkKeys(graph, changes);
     return changes;
   }
 

@@ -9,6 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
 import org.peerquery.registry.state.Revision;
 
 class ProblemIndexTest {
@@ -29,6 +35,44 @@ class ProblemIndexTest {
         .hasSize(1);
   }
 
+  @Test
+  void deliversAnAmbiguousKeyThatAnEarlierReleaseSavedWithoutANewVersion() {
+    String sql =
+        """
+        INSERT INTO a.party SELECT MAKE_KEY('l', mark), sender FROM b.letter;
+        INSERT INTO a.party SELECT MAKE_KEY('l', mark), addressee FROM b.letter
+        """;
+    RegistryState state =
+        RegistryState.createInitial(
+            1,
+            Stream.<Change>of(
+                    new Change.LayoutChange("a", createLayout("party", "id", "name")),
+                    new Change.LayoutChange(
+                        "b", createLayout("letter", "mark", "sender", "addressee")),
+                    new Change.MappingChange("m", "b", "a", sql, OptionalLong.empty()))
+                .map(change -> Revision.createInitial("a", 0, change))
+                .toList());
+    AmbiguousKeyScanner scanner = new AmbiguousKeyScanner(() -> state, Runnable::run, () -> {});
+    scanner.startScan();
+    ProblemIndex index = ProblemIndex.ofState(state, scanner.getProblems());
+    var problems =
+        index.findChangedProblems(
+            "a", RegistryProto.MappingProblems.newBuilder().setVersion(1).build());
+    assertThat(problems).asString().contains("ambiguous_key");
+    assertThat(index.findChangedProblems("a", problems)).isNull();
+    assertThat(ProblemIndex.ofState(state, Map.of()).findChangedProblems("a", problems)).isNull();
+  }
+
+  private static Layout createLayout(String table, String... columns) {
+    return new Layout(
+        List.of(
+            new Table(
+                table,
+                Stream.of(columns)
+                    .map(name -> new Column(name, ValueType.TEXT, false, false, false, null))
+                    .toList())));
+  }
+
   private static List<RegistryProto.MappingProblems.Problem> listProblems(
       String sql, Change... otherChanges) {
     List<Change> changes = new ArrayList<>(List.of(otherChanges));
@@ -36,6 +80,6 @@ class ProblemIndexTest {
     RegistryState state =
         RegistryState.createInitial(
             1, changes.stream().map(change -> Revision.createInitial("a", 0, change)).toList());
-    return ProblemIndex.ofState(state).problemsByTarget().getOrDefault("a", List.of());
+    return ProblemIndex.ofState(state, Map.of()).problemsByTarget().getOrDefault("a", List.of());
   }
 }
