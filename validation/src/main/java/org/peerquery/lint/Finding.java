@@ -36,6 +36,7 @@ public record Finding(Kind kind, String mapping, String message, List<String> su
     RECORD_KEYS,
     SHARED_RECORD,
     SPLIT_RECORD,
+    WRONG_DEFAULT,
     UNBOUNDED_CYCLE,
     BROKEN_MAPPING;
 

@@ -100,8 +100,7 @@ public final class MappingDrafter {
         pairing.listPairs().stream().map(TablePairing.Pair::target).collect(Collectors.toSet());
     for (TablePairing.Pair pair : pairing.listPairs()) {
       if (!isClosure(source, pair.source()) && !isClosure(target, pair.target())) {
-        draftRules(pair, pairedTables);
-        draftHierarchy(pair.source(), pair.target());
+        draftHierarchy(pair.source(), pair.target(), draftRules(pair, pairedTables));
       }
     }
     for (TablePairing.Pair pair : pairing.listFallbackPairs()) {
@@ -156,8 +155,11 @@ public final class MappingDrafter {
     return rule;
   }
 
-  /** Fills the target of {@code pair}, and its detail tables other than {@code pairedTables}. */
-  private void draftRules(TablePairing.Pair pair, Set<Table> pairedTables) {
+  /**
+   * Fills the target of {@code pair}, and its detail tables other than {@code pairedTables}. Returns
+   * the rule for the target.
+   */
+  private RuleDraft draftRules(TablePairing.Pair pair, Set<Table> pairedTables) {
     Table from = pair.source();
     Table table = pair.target();
     GroupDrafter groups =
@@ -196,6 +198,7 @@ public final class MappingDrafter {
                   : draftValue(rule, match, column);
         }
         rule.assignColumn(column, value, false);
+        rule.relayDefault(match, column);
       } else {
         String value = groups.draftColumn(rule, column);
         String holder =
@@ -208,9 +211,13 @@ public final class MappingDrafter {
           value = holder != null ? holder : draftDetailValue(rule, from, table, column);
         }
         rule.assignColumn(column, value, holder != null);
+        if (holder != null) {
+          rule.markGuess(column);
+        }
       }
     }
     groups.draftDetails(rule, pairedTables);
+    return rule;
   }
 
   private static boolean isClosure(Layout layout, Table table) {
@@ -219,23 +226,42 @@ public final class MappingDrafter {
         .anyMatch(each -> Hierarchies.findClosure(layout, each) != null);
   }
 
-  /** Copies the pairs of {@code WITHIN}, if both tables have them and surrogate keys. */
-  private void draftHierarchy(Table from, Table table) {
+  /** Copies the pairs of {@code WITHIN} with the keys of {@code rowRule}, if both tables have them. */
+  private void draftHierarchy(Table from, Table table, RuleDraft rowRule) {
     Hierarchies.Closure read = Hierarchies.findClosure(source, from);
     Hierarchies.Closure written = Hierarchies.findClosure(target, table);
-    if (read == null
-        || written == null
-        || !source.getColumn(read.key()).local()
-        || !target.getColumn(written.key()).local()) {
+    if (read == null || written == null) {
+      return;
+    }
+    Column sourceKey = source.getColumn(read.key());
+    Column targetKey = target.getColumn(written.key());
+    Column copied =
+        from.columns().stream()
+            .filter(column -> rowRule.copiesColumn(column, targetKey))
+            .findFirst()
+            .orElse(null);
+    if (!targetKey.local() && copied == null) {
       return;
     }
     Table pairs = source.tables().get(read.row().tableIndex());
     RuleDraft rule = addRule(pairs, target.tables().get(written.row().tableIndex()));
     BiConsumer<ColumnId, ColumnId> copy =
-        (match, id) -> {
+        (matchId, id) -> {
+          Column match = source.getColumn(matchId);
           Column column = target.getColumn(id);
-          rule.assignColumn(
-              column, draftReference(rule, pairs, source.getColumn(match), column), false);
+          String value;
+          if (sourceKey.equals(copied)) {
+            value = formatConversion("s", match, column);
+          } else if (sourceKey.local() && copied == null) {
+            value = draftReference(rule, pairs, match, column);
+          } else {
+            String alias = rule.addLeftJoin(from, sourceKey, match);
+            value =
+                copied == null
+                    ? formatKey(from.name(), formatIdentity(alias, from))
+                    : formatConversion(alias, copied, column);
+          }
+          rule.assignColumn(column, value, false);
         };
     copy.accept(read.row(), written.row());
     copy.accept(read.ancestor(), written.ancestor());
@@ -366,7 +392,12 @@ public final class MappingDrafter {
     if (match.local()) {
       Reference referenced = NameMatcher.findReference(source, match);
       if (referenced == null) {
-        return null;
+        // A number that refers to no table, such as the id of a letter with several rows, groups rows.
+        return match.referencedTable() == null
+                && column.referencedTable() == null
+                && !NameMatcher.holdsPartialKey(source, from, match)
+            ? formatKey(from.name() + "." + match.name(), "s." + quoteName(match.name()))
+            : null;
       }
       Table table = referenced.table();
       return formatKey(

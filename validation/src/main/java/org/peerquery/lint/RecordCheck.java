@@ -15,6 +15,8 @@ import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
+import java.util.stream.IntStream;
+import org.peerquery.keys.RecordEntries;
 import org.peerquery.model.Table;
 
 /** Finds the rules whose rows probably get the record of the wrong table. */
@@ -36,6 +38,7 @@ final class RecordCheck {
       Table main = findReferringMainTable(select, source, target);
       if (main != null
           && !writesKey(rule, links)
+          && RecordEntries.findEvidentEntry(rule, source, target).isEmpty()
           && target.getRecordKey().stream()
               .map(select.outputs()::get)
               .allMatch(Expression.NULL::equals)) {
@@ -91,7 +94,14 @@ final class RecordCheck {
         }
       }
     }
-    return null;
+    // A link table can lie between the two.
+    return IntStream.range(1, select.from().size())
+        .filter(origins::contains)
+        .mapToObj(index -> Selects.getTable(select, source, index))
+        .filter(table -> !table.isCodeTable() && table.recordColumns().isEmpty())
+        .filter(table -> NameMatcher.matchesName(table.name(), target.name()))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -101,10 +111,14 @@ final class RecordCheck {
    */
   private static @Nullable Table findGroupTable(Select select, Layout source, Table target) {
     List<Integer> key = target.getRecordKey();
-    if (key.size() < 2
+    List<Expression> parts =
+        key.size() == 1 && select.outputs().get(key.getFirst()) instanceof Expression.MakeKey made
+            ? made.arguments()
+            : key.stream().map(select.outputs()::get).toList();
+    if (parts.size() < 2
         || target.columns().get(key.getFirst()).referencedTable() != null
-        || !(select.outputs().get(key.getFirst()) instanceof ColumnRef first)
-        || !(select.outputs().get(key.getLast()) instanceof ColumnRef last)
+        || !(parts.getFirst() instanceof ColumnRef first)
+        || !(parts.getLast() instanceof ColumnRef last)
         || first.fromIndex() == last.fromIndex()) {
       return null;
     }
@@ -113,6 +127,7 @@ final class RecordCheck {
     return !group.isCodeTable()
             && group.primaryKey().contains(first.columnIndex())
             && referring.recordColumns().isEmpty()
+            && (key.size() > 1 || !NameMatcher.matchesName(group.name(), target.name()))
             && referring.columns().stream()
                 .anyMatch(column -> group.name().equals(column.referencedTable()))
         ? group

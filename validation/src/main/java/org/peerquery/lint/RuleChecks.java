@@ -20,6 +20,7 @@ import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 
 /** The warnings that one mapping's rules earn, given the mappings into its source. */
@@ -68,6 +69,8 @@ final class RuleChecks {
       }
     }
     findings.addAll(RelayCheck.findBlockedRules(mapping, source, incoming, excludingLines));
+    findings.addAll(UnfilledKeyCheck.findUnfilledKeys(mapping, graph, incoming));
+    findings.addAll(DefaultCheck.findLostDefaults(mapping, graph, incoming));
     findings.addAll(RecordCheck.findSharedRecords(mapping, graph));
     return findings;
   }
@@ -77,11 +80,8 @@ final class RuleChecks {
     Table table = graph.getLayout(mapping.target()).tables().get(rule.targetTableIndex());
     for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
       Column column = table.columns().get(columnIndex);
-      if (rule.select().outputs().get(columnIndex) instanceof Expression.Literal(Object value)
-          && value != null
-          && !value.equals(column.defaultValue())
-          && !graph.getLayout(mapping.target()).referencesCodeTable(column)
-          && !isClassifier(mapping, rule, table, columnIndex, value)) {
+      String stamp = describeStamp(mapping, rule, graph, columnIndex);
+      if (stamp != null) {
         String sourceTable =
             mapping.source()
                 + "."
@@ -91,8 +91,7 @@ final class RuleChecks {
                 Finding.Kind.STAMPED_LITERAL,
                 mapping.name(),
                 rule.line(),
-                "the literal "
-                    + Values.formatLiteral(value)
+                stamp
                     + " is written to "
                     + mapping.target()
                     + "."
@@ -105,9 +104,55 @@ final class RuleChecks {
                     + mapping.source()
                     + ", add a copy of this rule with FROM ONLY "
                     + sourceTable
-                    + " that writes it, and drop the literal here; keep this rule, since it relays the other peers' rows"));
+                    + " that writes it, and write NULL in its place here; keep this rule, since it relays the other peers' rows"));
       }
     }
+  }
+
+  /** Describes an output that is the same for all rows and does not classify them, or else null. */
+  private static @Nullable String describeStamp(
+      Mapping mapping, Rule rule, MappingGraph graph, int columnIndex) {
+    Layout source = graph.getLayout(mapping.source());
+    Layout target = graph.getLayout(mapping.target());
+    Table table = target.tables().get(rule.targetTableIndex());
+    Column column = table.columns().get(columnIndex);
+    Select select = rule.select();
+    Expression output = select.outputs().get(columnIndex);
+    if (target.referencesCodeTable(column)
+        && CODE_COLUMN_NAME.matcher(column.referencedTable()).matches()) {
+      return null;
+    }
+    if (output instanceof Expression.Literal(Object value)) {
+      return value == null
+              || value.equals(column.defaultValue())
+              || isClassifier(mapping, rule, table, columnIndex, value)
+          ? null
+          : "the literal " + Values.formatLiteral(value);
+    }
+    List<Expression.ColumnRef> inputs = Expressions.listColumns(List.of(output));
+    return inputs.isEmpty()
+            || output instanceof Expression.MakeKey
+            || inputs.stream().anyMatch(input -> dependsOnRow(select, source, input.fromIndex()))
+            || CODE_COLUMN_NAME.matcher(column.name()).matches()
+        ? null
+        : "the unjoined value " + Selects.formatColumn(select, source, inputs.getFirst());
+  }
+
+  /** Returns whether conditions lead from the entry {@code fromIndex} to one that is no code table. */
+  private static boolean dependsOnRow(Select select, Layout layout, int fromIndex) {
+    List<Integer> joinedIndexes = new ArrayList<>(List.of(fromIndex));
+    for (int position = 0; position < joinedIndexes.size(); position++) {
+      if (!Selects.getTable(select, layout, joinedIndexes.get(position)).isCodeTable()) {
+        return true;
+      }
+      for (Condition conjunct : Conditions.listConjuncts(select)) {
+        List<Integer> indexes = Expressions.listFromIndexes(Conditions.listOperands(conjunct));
+        if (indexes.contains(joinedIndexes.get(position))) {
+          indexes.stream().filter(index -> !joinedIndexes.contains(index)).forEach(joinedIndexes::add);
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isClassifier(

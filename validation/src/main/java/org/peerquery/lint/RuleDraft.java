@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.peerquery.model.Values;
 
 /** The SQL text of one drafted rule, whose first source table has the alias {@code s}. */
 final class RuleDraft {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final int MAX_COMBINED_DEFAULT_COUNT = 3;
   private static final Set<String> LITERAL_WORDS = Set.of("null", "true", "false");
 
   /**
@@ -33,6 +38,10 @@ final class RuleDraft {
   private final List<String> defaultedNames = new ArrayList<>();
   private final List<Join> joins = new ArrayList<>();
   private final Set<Column> guessedColumns = new HashSet<>();
+
+  /** For each copied column whose source has the same default, the condition that it has that. */
+  private final Map<Column, String> defaultConditions = new LinkedHashMap<>();
+
   private @Nullable String filter;
 
   RuleDraft(String targetPeer, Table targetTable, String sourcePeer, Table sourceTable) {
@@ -61,6 +70,22 @@ final class RuleDraft {
       defaultedNames.add(column.name());
     } else {
       assignments.add(new Assignment(column, value, storedOnly));
+    }
+  }
+
+  /** Returns whether the rule fills {@code column} with the source's {@code match}. */
+  boolean copiesColumn(Column match, Column column) {
+    String value = formatConversion("s", match, column);
+    return value != null && assignments.contains(new Assignment(column, value, false));
+  }
+
+  /** Lets the rows that see only the default of {@code match} see that of its copy {@code column}. */
+  void relayDefault(Column match, Column column) {
+    if (match.defaultValue() instanceof Object value
+        && value.equals(column.defaultValue())
+        && copiesColumn(match, column)) {
+      defaultConditions.put(
+          column, "s." + quoteName(match.name()) + " = " + Values.formatLiteral(value));
     }
   }
 
@@ -123,7 +148,10 @@ final class RuleDraft {
   /** Returns the rule, and an {@code ONLY} rule that adds the values which describe the source. */
   String formatRules() {
     List<Assignment> passing =
-        assignments.stream().filter(assignment -> !assignment.storedOnly()).toList();
+        assignments.stream()
+            .filter(each -> !each.storedOnly() || each.column().defaultValue() != null)
+            .map(each -> each.storedOnly() ? new Assignment(each.column(), "NULL", false) : each)
+            .toList();
     List<String> rules = new ArrayList<>();
     if (!defaultedNames.isEmpty()) {
       rules.add(
@@ -132,19 +160,45 @@ final class RuleDraft {
                   + String.join(", ", defaultedNames)));
     }
     if (!passing.isEmpty()) {
-      rules.add(formatRule(passing, ""));
+      rules.add(formatRule(passing, "", List.of()));
     }
-    if (passing.size() < assignments.size()) {
+    for (List<Column> omitted : listDefaultCombinations()) {
+      List<Assignment> listed =
+          passing.stream().filter(each -> !omitted.contains(each.column())).toList();
+      if (!listed.isEmpty()) {
+        rules.add(
+            formatComment("A copy passes on no default, so this rule relays the rows that have one.")
+                + "\n"
+                + formatRule(listed, "", omitted));
+      }
+    }
+    if (assignments.stream().anyMatch(Assignment::storedOnly)) {
       rules.add(
           formatComment(
                   "ONLY keeps the holder off rows that merely pass through. Check its spelling.")
               + "\n"
-              + formatRule(assignments, "ONLY "));
+              + formatRule(assignments, "ONLY ", List.of()));
     }
     return String.join("\n", rules);
   }
 
-  private String formatRule(List<Assignment> listed, String only) {
+  /** Lists the sets of columns in which a relayed row can see a default. Of many, only all do. */
+  private List<List<Column>> listDefaultCombinations() {
+    List<Column> columns = List.copyOf(defaultConditions.keySet());
+    if (columns.size() > MAX_COMBINED_DEFAULT_COUNT) {
+      return List.of(columns);
+    }
+    return IntStream.range(1, 1 << columns.size())
+        .mapToObj(
+            mask ->
+                columns.stream().filter(each -> (mask & (1 << columns.indexOf(each))) != 0).toList())
+        .toList();
+  }
+
+  private String formatRule(List<Assignment> listed, String only, List<Column> defaultedColumns) {
+    List<String> conditions =
+        Stream.concat(Stream.ofNullable(filter), defaultedColumns.stream().map(defaultConditions::get))
+            .toList();
     StringBuilder text =
         new StringBuilder(
             "INSERT INTO "
@@ -178,7 +232,7 @@ final class RuleDraft {
         + source
         + " s"
         + joins.stream().map(this::formatJoin).collect(Collectors.joining())
-        + (filter == null ? "" : "\nWHERE " + filter)
+        + (conditions.isEmpty() ? "" : "\nWHERE " + String.join(" AND ", conditions))
         + ";\n";
   }
 

@@ -164,8 +164,9 @@ final class KeyCheckTest {
   @Test
   void warnsOfARuleThatGivesLettersTheRecordOfTheirSender() {
     graph.addPeers("p", "person: id, name", "letter: id, title, sender_id person");
+    graph.addPeers("f", "letters: id, title, sender");
     String rule =
-        "INSERT INTO a.letter (title, sender) SELECT l.title, s.name FROM %s ON l.sender_id = s.id";
+        "INSERT INTO f.letters (title, sender) SELECT l.title, s.name FROM %s ON l.sender_id = s.id";
     assertThat(graph.saveMapping(rule.formatted("p.person s JOIN p.letter l")))
         .singleElement()
         .asString()
@@ -175,6 +176,63 @@ final class KeyCheckTest {
             graph.saveMapping(
                 "INSERT INTO a.letter (title, sender) SELECT i.title, w.name FROM n.item i JOIN n.writer w ON w.item_id = i.id"))
         .isEmpty();
+  }
+
+  @Test
+  void warnsOfALinkTableBetweenTheFirstTableAndTheLetters() {
+    graph
+        .addPeers("p", "person: id, name", "author: l letter, p person", "letter: id, title")
+        .addPeers("f", "letters: id, title, sender");
+    assertThat(
+            graph.saveMapping(
+                """
+                INSERT INTO f.letters (title, sender) SELECT l.title, s.name
+                FROM p.person s, p.author a, p.letter l WHERE a.l = l.id AND a.p = s.id"""))
+        .singleElement()
+        .asString()
+        .contains("shared_record", "p.person", "p.letter");
+  }
+
+  @Test
+  void warnsOfAKeyWhoseFirstArgumentGivesLettersTheRecordOfTheirFonds() {
+    graph.addPeers("p", "fonds: id, code", "letter: id, fonds_id fonds, title");
+    String rule =
+        "INSERT INTO n.item SELECT MAKE_KEY('l', %s), l.title FROM p.letter l JOIN p.fonds f ON f.id = l.fonds_id";
+    assertThat(graph.saveMapping(rule.formatted("f.id, l.id")))
+        .singleElement()
+        .asString()
+        .contains("shared_record", "p.fonds");
+    assertThat(graph.saveMapping(rule.formatted("l.fonds_id, l.id"))).isEmpty();
+  }
+
+  @Test
+  void remedyForARepeatedKeyNamesOnlyThatKeyAndThenTheCountGetsAWarning() {
+    graph
+        .storeRow("a", 0, 1L, "L1", "First", "Goethe", "Jena")
+        .storeRow("a", 0, 2L, "L1", "First", "Voigt", "Jena")
+        .addPeers("w", "item: id, title, place, mark, copy", "writer: item_id item, name");
+    String rules =
+        """
+        INSERT INTO w.item SELECT MAKE_KEY('item', mark), title, place, mark, sender FROM a.letter;
+        INSERT INTO w.writer SELECT MAKE_KEY('item', mark), sender FROM a.letter
+        """;
+    assertThatThrownBy(() -> graph.saveMapping(rules))
+        .hasMessageContainingAll("ambiguous_key", "SET KEYS BY VALUE FOR 'item';")
+        .hasMessageNotContaining("SET KEYS BY VALUE;");
+    assertThat(graph.saveMapping("SET KEYS BY VALUE FOR 'item';" + rules))
+        .singleElement()
+        .asString()
+        .contains("split_record", "records: {letter: [mark]}");
+  }
+
+  @Test
+  void warnsOfAKeyFromAColumnThatAnIncomingMappingLeavesNull() {
+    graph.saveMapping("INSERT INTO a.letter (title, sender) SELECT title, sender FROM b.letter");
+    assertThat(graph.saveMapping(SPLIT_BY_SHELFMARK.formatted("")))
+        .singleElement()
+        .asString()
+        .contains("blocked_relay", "key 'item'", "a.letter.mark", "b_to_a");
+    assertThat(graph.saveMapping(SPLIT_BY_SHELFMARK.formatted("").replace("mark", "id"))).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ final class RecursionCheckTest {
   /** Writes the statements about a person under the key that the parameter makes. */
   private static final String TO_STATEMENTS =
       """
+      SET KEYS BY VALUE FOR 'person';
       INSERT INTO %1$s.statement (subject_id, property, body)
       SELECT MAKE_KEY('person', %2$s), 'name', p.name FROM a.person p;
       INSERT INTO %1$s.statement (subject_id, property, body)

@@ -31,6 +31,8 @@ import org.peerquery.model.Row;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 import org.peerquery.model.ValueType;
 
 /** The checks of a mapping's keys and row numbers that need its source's stored rows. */
@@ -52,12 +54,16 @@ final class KeyEvidence {
     this.mapping = mapping;
     this.sample = sample;
     layout = graph.getLayout(mapping.source());
+  }
+
+  private KeyEvidence addRefusals() {
     if (!mapping.acceptedKinds().contains("mismatched_key")) {
       findMismatchedKeys();
     }
     if (mapping.keyMode() == KeyMode.DEFAULT) {
       findDuplicatedKeys();
     }
+    return this;
   }
 
   /**
@@ -66,11 +72,11 @@ final class KeyEvidence {
    */
   static List<Conflict> findConflicts(
       MappingGraph graph, Mapping mapping, @Nullable Mapping previous, PeerSample sample) {
-    KeyEvidence current = new KeyEvidence(graph, mapping, sample);
+    KeyEvidence current = new KeyEvidence(graph, mapping, sample).addRefusals();
     if (!current.evidence.isEmpty()
         && previous != null
         && previous.source().equals(mapping.source())) {
-      for (Evidence earlier : new KeyEvidence(graph, previous, sample).evidence) {
+      for (Evidence earlier : new KeyEvidence(graph, previous, sample).addRefusals().evidence) {
         current.evidence.removeIf(each -> each.subject().equals(earlier.subject()));
       }
       if (sample.getReader().hasFailed()) {
@@ -81,6 +87,61 @@ final class KeyEvidence {
       current.findUndeclaredKeys();
     }
     return current.evidence.stream().map(Evidence::conflict).toList();
+  }
+
+  /**
+   * Finds the tables without a {@code records} entry whose rows the mapping unites under one key.
+   * A count then exceeds the items that the key describes. Of the keys from one table, only that of
+   * the widest row describes its items.
+   */
+  static List<Conflict> findUnitedRows(MappingGraph graph, Mapping mapping, PeerSample sample) {
+    if (mapping.acceptedKinds().contains("split_record")) {
+      return List.of();
+    }
+    KeyEvidence check = new KeyEvidence(graph, mapping, sample);
+    Layout target = graph.getLayout(mapping.target());
+    Map<Integer, Map.Entry<KeyUse, MappingKey>> widestByTable = new LinkedHashMap<>();
+    for (MappingKey key : KeyClassifier.classifyKeys(mapping, check.layout, target)) {
+      for (KeyUse use : key.getUses()) {
+        if (use.isParent(target) && use.findTableIndex() >= 0) {
+          widestByTable.merge(
+              use.findTableIndex(),
+              Map.entry(use, key),
+              BinaryOperator.maxBy(
+                  Comparator.comparingInt(
+                      entry -> Expressions.listColumns(entry.getKey().rule().select().outputs()).size())));
+        }
+      }
+    }
+    return widestByTable.values().stream()
+        .flatMap(entry -> Stream.ofNullable(check.findUnitedRows(entry.getKey(), entry.getValue())))
+        .toList();
+  }
+
+  private @Nullable Conflict findUnitedRows(KeyUse parent, MappingKey key) {
+    Table table = layout.tables().get(parent.findTableIndex());
+    List<ColumnId> columns = resolveColumns(parent.rule().select(), parent.getArguments());
+    String duplicate =
+        key.getRowKeyOrSelf().getClause() != KeyClause.VALUE
+                || table.isCodeTable()
+                || !table.recordColumns().isEmpty()
+                || parent.rule().select().from().getFirst().tableIndex() != parent.findTableIndex()
+                || columns.stream().anyMatch(id -> layout.findReference(id) != null)
+            ? null
+            : findDuplicate(parent, key, graph.getLayout(mapping.target()));
+    return duplicate == null
+        ? null
+        : new Conflict(
+            Conflict.Kind.SPLIT_RECORD,
+            List.of(mapping.name()),
+            ("the %1$s makes one item of the rows of %2$s.%3$s with %4$s, and COUNT counts each row. Declare records:"
+                    + " {%3$s: [%5$s]} in the source's peer.yaml. If each row is an item, add the line -- accept: split_record")
+                .formatted(
+                    key.getDescription(),
+                    mapping.source(),
+                    table.name(),
+                    duplicate,
+                    columns.stream().map(id -> layout.getColumn(id).name()).collect(Collectors.joining(", "))));
   }
 
   private void addEvidence(Conflict.Kind kind, Object subject, String description) {

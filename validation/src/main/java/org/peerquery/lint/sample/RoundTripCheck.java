@@ -194,7 +194,7 @@ final class RoundTripCheck {
             + ". Suspects, the most likely first: "
             + String.join(", ", suspects)
             + ". Repair the mapping that changes the value. If it guesses the value, keep that rule with FROM ONLY,"
-            + " and add a copy of the rule without ONLY and without that column, which relays other members' rows");
+            + " and add a copy of the rule without ONLY that writes NULL for that column, which relays other members' rows");
   }
 
   private static String describeExample(RoundTripSearch.Contradiction found) {

@@ -82,9 +82,12 @@ public final class SampleCheck {
     Stream.ofNullable(merges.findConflict()).forEach(conflicts::add);
     Stream.ofNullable(roundTrips.findConflict(previous != null)).forEach(conflicts::add);
     hasUndecidedConflict |= roundTrips.hasUndecidedConflict();
+    List<Conflict> splitRecords = KeyEvidence.findUnitedRows(graph.getGraph(), mapping, source);
     conflicts.addAll(
-        SplitRecordCheck.findConflicts(
-            mapping, graph.getGraph().getLayout(mapping.source()), source.getReader()));
+        splitRecords.isEmpty()
+            ? SplitRecordCheck.findConflicts(
+                mapping, graph.getGraph().getLayout(mapping.source()), source.getReader())
+            : splitRecords);
     return conflicts;
   }
 

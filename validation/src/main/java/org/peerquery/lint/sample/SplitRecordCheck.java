@@ -12,6 +12,8 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
+import org.peerquery.model.Column;
+import java.util.Comparator;
 import org.peerquery.model.Table;
 
 /**
@@ -54,7 +56,7 @@ final class SplitRecordCheck {
     List<Row> head = reader.readHead(tableIndex);
     List<Integer> selectiveColumns =
         IntStream.range(0, table.columns().size())
-            .filter(column -> !table.columns().get(column).local())
+            .filter(column -> !isRowNumber(table, column))
             .filter(column -> measureSelectivity(head, column) >= MIN_DEPENDENT_SELECTIVITY)
             .boxed()
             .toList();
@@ -63,12 +65,13 @@ final class SplitRecordCheck {
     }
     List<Row> rows = reader.extendHead(tableIndex, MAX_SCANNED_ROW_COUNT);
     // A less selective column can group several items, as a box does.
-    int identifier = selectiveColumns.getFirst();
-    for (int column : selectiveColumns) {
-      if (measureSelectivity(rows, column) > measureSelectivity(rows, identifier)) {
-        identifier = column;
-      }
-    }
+    int identifier =
+        selectiveColumns.stream()
+            .filter(
+                column ->
+                    !table.columns().get(column).local() || measureSelectivity(rows, column) < 1)
+            .max(Comparator.comparingDouble(column -> measureSelectivity(rows, column)))
+            .orElse(selectiveColumns.getFirst());
     Object example = findRepeatedValue(rows, identifier, selectiveColumns);
     if (example == null) {
       return null;
@@ -83,6 +86,15 @@ final class SplitRecordCheck {
                 table.name(),
                 table.columns().get(identifier).name(),
                 Fact.formatExcerpt(example)));
+  }
+
+  /** A local column that is no key and refers to no table can number the items, as in a sheet. */
+  private static boolean isRowNumber(Table table, int columnIndex) {
+    Column column = table.columns().get(columnIndex);
+    return column.local()
+        && (column.unique()
+            || column.referencedTable() != null
+            || table.primaryKey().contains(columnIndex));
   }
 
   /** Returns null unless {@code identifier} determines another of {@code selectiveColumns}. */
