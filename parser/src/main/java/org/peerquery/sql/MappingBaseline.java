@@ -182,7 +182,13 @@ final class MappingBaseline {
         return subject + " would no longer be peer_scoped";
       }
     }
-    return current == null || getClause(current) == getClause(original)
+    // Once a rule that split the row is broken, the remaining ones join the same rows by value.
+    boolean hasLostRowKey =
+        original != null
+            && original.key().getRowKey() != null
+            && getClause(current) == KeyClause.VALUE
+            && !original.outputs().stream().allMatch(output -> fittingIndexes.contains(output.ruleIndex()));
+    return current == null || hasLostRowKey || getClause(current) == getClause(original)
         ? null
         : "the %s would group rows by clause %d instead of clause %d"
             .formatted(
@@ -193,7 +199,7 @@ final class MappingBaseline {
 
   /** An output that is no key joins by value. */
   private static KeyClause getClause(@Nullable Grouping grouping) {
-    return grouping == null ? KeyClause.VALUE : grouping.key().getClause();
+    return grouping == null ? KeyClause.VALUE : grouping.key().getRowKeyOrSelf().getClause();
   }
 
   private Map<OutputId, Grouping> collectGroupings(BoundMapping bound, List<Integer> ruleIndexes) {

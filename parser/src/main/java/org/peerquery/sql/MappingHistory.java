@@ -6,12 +6,8 @@ import org.peerquery.model.Layout;
 
 /** The earlier states of the mappings that one version of the graph has. */
 public interface MappingHistory {
-  /**
-   * The text of a mapping, with the layouts that give its rules their meaning.
-   *
-   * @param allowsAmbiguousKeys whether the network was created with it
-   */
-  record Text(String sql, Layout source, Layout target, boolean allowsAmbiguousKeys) {}
+  /** The text of a mapping, with the layouts that give its rules their meaning. */
+  record Text(String sql, Layout source, Layout target) {}
 
   /**
    * Returns the last version at which all rules of {@code mapping} fitted the layouts. It is empty

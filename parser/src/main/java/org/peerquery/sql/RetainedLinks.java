@@ -406,7 +406,6 @@ public final class RetainedLinks {
                 hasOwnLayouts ? null : peer.equals(ends.source()) ? text.source() : text.target());
     Mapping mapping = fitted.mapping();
     return mapping == null
-            || text.allowsAmbiguousKeys()
             || KeyClassifier.listAmbiguousKeys(mapping, binding.source(), binding.target())
                 .isEmpty()
         ? fitted

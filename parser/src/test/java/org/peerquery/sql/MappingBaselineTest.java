@@ -78,8 +78,8 @@ final class MappingBaselineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mark, mark", "id, sheet_id"})
-  void keepsGroupingByValueWithoutTheRuleOfAnotherTable(String sheetColumn, String imageColumn) {
+  @CsvSource({"mark, mark, VALUE", "id, sheet_id, PRIMARY_KEY"})
+  void keepsItsGroupingWithoutTheRuleOfAnotherTable(String sheetColumn, String imageColumn, KeyClause expectedClause) {
     String sheet = "sheet: id, mark, title, name";
     Layout source = parseKeyedLayout(sheet, "image: sheet_id sheet, mark, link");
     Layout target = parseKeyedLayout("document: id, title", "part: document_id document, name");
@@ -98,7 +98,7 @@ final class MappingBaselineTest {
     assertThat(fitted.mapping().rules()).extracting(Rule::line).containsExactly(1, 2);
     assertThat(KeyClassifier.classifyKeys(fitted.mapping(), source, target))
         .extracting(MappingKey::getClause)
-        .containsExactly(KeyClause.VALUE);
+        .containsExactly(expectedClause);
   }
 
   @ParameterizedTest

@@ -46,7 +46,6 @@ record SnapshotHistory(
         : new Text(
             sql,
             graph.getLayout(compiled.source()),
-            graph.getLayout(compiled.target()),
-            /* allowsAmbiguousKeys= */ true);
+            graph.getLayout(compiled.target()));
   }
 }

@@ -24,8 +24,7 @@ final class KeyCheck {
   private KeyCheck() {}
 
   /**
-   * Returns the ambiguous keys of {@code mapping}, unless it repeats {@code previous}. Only the
-   * first load of a network puts such a key in force.
+   * Returns the ambiguous keys of {@code mapping}, unless it repeats {@code previous}.
    */
   static List<Finding> findNewAmbiguousKeys(
       Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {

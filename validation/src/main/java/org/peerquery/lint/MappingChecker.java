@@ -96,6 +96,7 @@ public final class MappingChecker {
     for (Mapping mapping : mappings) {
       errors.addAll(
           KeyCheck.findNewAmbiguousKeys(mapping, graph, earlier.mappings().get(mapping.name())));
+      errors.addAll(DefaultCheck.findContradictions(mapping, graph, earlier));
     }
     CompletableFuture<Verdict> cycles =
         DaemonThreads.startTask("cycle-check", () -> findCycleErrors(mappings, graph, earlier));
@@ -113,6 +114,9 @@ public final class MappingChecker {
     }
     errors.addAll(cycles.join().errors());
     errors.addAll(samples.errors());
+    if (errors.isEmpty()) {
+      errors.addAll(DefaultCycleCheck.findNewCycles(graph, mappings, earlier));
+    }
     return new Verdict(errors, limitWarnings(warnings));
   }
 
@@ -181,14 +185,15 @@ public final class MappingChecker {
     }
     SortedMap<String, Layout> layouts = new TreeMap<>(graph.layouts());
     layouts.put(peer, reverted);
-    Verdict samples =
-        checkSamples(
-            graph,
-            new MappingGraph(graph.version(), layouts, graph.mappings(), graph.brokenMappings()),
-            GraphIndex.getIndex(graph).getIncoming(peer),
-            rows);
+    MappingGraph previous =
+        new MappingGraph(graph.version(), layouts, graph.mappings(), graph.brokenMappings());
+    List<Mapping> incoming = GraphIndex.getIndex(graph).getIncoming(peer);
+    Verdict samples = checkSamples(graph, previous, incoming, rows);
+    List<Finding> errors = new ArrayList<>(samples.errors());
+    incoming.forEach(each -> errors.addAll(DefaultCheck.findContradictions(each, graph, previous)));
+    errors.addAll(DefaultCycleCheck.findNewCycles(graph, incoming, previous));
     return new Verdict(
-        samples.errors().stream()
+        errors.stream()
             .limit(1)
             .map(
                 error ->
@@ -284,8 +289,10 @@ public final class MappingChecker {
       }
       findings.addAll(checkRules(mapping, graph, index));
       findings.addAll(KeyCheck.checkKeys(mapping, graph, index));
+      findings.addAll(DefaultCheck.findContradictions(mapping, graph, null));
       findings.addAll(SampleFindings.listAcceptances(mapping, /* areEffective= */ true));
     }
+    findings.addAll(DefaultCycleCheck.findCycles(graph, createSearchDeadline(deadline)));
     streamRecursiveCycles(graph, createSearchDeadline(deadline)).forEach(findings::add);
     findings.addAll(SampleFindings.checkNetwork(graph, rows, createSearchDeadline(deadline)));
     return findings.stream().sorted(Comparator.comparing(Finding::mapping)).toList();

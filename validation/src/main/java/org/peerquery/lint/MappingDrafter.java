@@ -195,7 +195,7 @@ public final class MappingDrafter {
           value =
               column.local()
                   ? draftReference(rule, from, match, column)
-                  : draftValue(rule, match, column);
+                  : draftValue(rule, match, table, column);
         }
         rule.assignColumn(column, value, false);
         rule.relayDefault(match, column);
@@ -372,13 +372,24 @@ public final class MappingDrafter {
         .toList();
   }
 
-  private @Nullable String draftValue(RuleDraft rule, Column match, Column column) {
+  private @Nullable String draftValue(RuleDraft rule, Column match, Table table, Column column) {
     if (!match.local()) {
       return formatConversion("s", match, column);
     }
     Reference lookup = NameMatcher.findReference(source, match);
-    Column label = lookup == null ? null : NameMatcher.findLabel(lookup.table());
-    return lookup == null || label == null
+    if (lookup == null) {
+      return null;
+    }
+    // A reference to a natural key needs the value that the referenced row gets as that key.
+    ColumnId keyId = target.findReference(NameMatcher.locateColumn(target, table, column));
+    Column label =
+        keyId == null
+            ? null
+            : NameMatcher.findColumn(lookup.table(), target.getColumn(keyId).name());
+    if (label == null || label.local()) {
+      label = NameMatcher.findLabel(lookup.table());
+    }
+    return label == null
         ? null
         : formatConversion(rule.addLeftJoin(lookup.table(), lookup.column(), match), label, column);
   }

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.Column;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
 import org.peerquery.model.PeerQueryException;
 
 final class SampleCheckTest {
@@ -98,6 +101,23 @@ final class SampleCheckTest {
     assertThat(graph.saveMapping("-- accept: split_record\n" + sql)).isEmpty();
     graph.storeRow("c", 0, 302L, "Title 7", "Goethe", "Zelter", "letter", "Day 50");
     assertThat(graph.saveMapping(sql)).isEmpty();
+  }
+
+  @Test
+  void warnsOfALetterWhoseRowsRepeatALocalNumber() {
+    List<Column> columns =
+        List.of(
+            new Column("letter_id", ValueType.INTEGER, true, false, false, null),
+            new Column("title", ValueType.TEXT, false, false, false, null),
+            new Column("sender", ValueType.TEXT, false, false, false, null));
+    graph.addPeer("s", new Table("letter", columns)).storeRow("s", 0, 1L, "Title 0", "Voigt");
+    for (long id = 1; id <= 60; id++) {
+      graph.storeRow("s", 0, id, "Title " + id / 3, "Goethe");
+    }
+    assertThat(graph.saveMapping(formatCopy("s", "d", "sender", "sender")))
+        .singleElement()
+        .asString()
+        .contains("split_record", "records: {letter: letter_id}");
   }
 
   @Test
@@ -214,7 +234,10 @@ final class SampleCheckTest {
   @Test
   void refusesAKeyWithStoredDuplicatesUntilTheMappingDecides() {
     String sql = FLAT_TO_NORMALIZED.replace("'l', id", "'l', mark");
-    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + sql)).isEmpty();
+    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + sql))
+        .singleElement()
+        .asString()
+        .contains("split_record", "letter.mark = 'Box 7'");
     assertThat(graph.saveMapping("SET KEYS BY ROW;" + sql)).isEmpty();
     assertRefused(sql, "ambiguous_key", "letter.mark = 'Box 7'", "SET KEYS BY ROW;");
     assertThat(graph.saveMapping(sql.replace("'aut'", "'author'"))).isEmpty();
@@ -239,7 +262,9 @@ final class SampleCheckTest {
     graph.saveMapping(formatCopy("a", "b", "mark", "mark"));
     graph.saveMapping(formatCopy("b", "a", "mark", "mark"));
     ColumnId kind = new ColumnId(0, 4);
-    assertThat(graph.setDefault("a", kind, "letter").errors()).isEmpty();
+    assertThat(graph.setDefault("a", kind, "letter").errors())
+        .singleElement()
+        .satisfies(error -> assertThat(error.message()).contains("returns without its kind"));
     assertThat(graph.setDefault("a", kind, "postcard").errors())
         .singleElement()
         .satisfies(

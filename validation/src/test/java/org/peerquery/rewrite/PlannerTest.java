@@ -245,9 +245,9 @@ final class PlannerTest {
     brokenMappings.put("c_to_a", new BrokenMapping("c_to_a", "c", "a", "unknown column 'z'"));
     Layout earlierLayout = TestLayouts.parseLayout("t: z");
     earlierTexts.put(
-        "a_to_c", new Text("INSERT INTO c.t (z) SELECT x FROM a.t", LAYOUT, earlierLayout, false));
+        "a_to_c", new Text("INSERT INTO c.t (z) SELECT x FROM a.t", LAYOUT, earlierLayout));
     earlierTexts.put(
-        "c_to_a", new Text("INSERT INTO a.t (x) SELECT z FROM c.t", earlierLayout, LAYOUT, false));
+        "c_to_a", new Text("INSERT INTO a.t (x) SELECT z FROM c.t", earlierLayout, LAYOUT));
     assertThat(planGoal("SELECT x FROM t").unplanned())
         .extracting(GoalPlan.UnplannedPeer::peer)
         .containsOnly("c");

@@ -79,9 +79,7 @@ final class BaselineFinder implements MappingHistory {
         : new Text(
             sql,
             source,
-            target,
-            revision.version() <= 1
-                || DeferredMappings.isDeferred(state, change.target(), mapping, sql));
+target);
   }
 
   /**

@@ -77,8 +77,7 @@ public final class GraphCompiler {
 
   /**
    * Compiles {@code version}. The rules that no longer fit, or that close a refused cycle, become a
-   * {@link BrokenMapping}. So does a mapping with an ambiguous key, unless the network was created
-   * with it. A mapping that an administrator suspended is absent.
+   * {@link BrokenMapping}. So does a mapping with an ambiguous key. A mapping that an administrator suspended is absent.
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
     return compileGraph(state, version, version, new BaselineFinder(state, version), Set.of());
@@ -113,7 +112,7 @@ public final class GraphCompiler {
     Map<String, String> cycles = new HashMap<>();
     Set<String> brokenNames = new HashSet<>();
     Set<String> preUpgradeMappings = new HashSet<>();
-    Set<String> editedNames = new HashSet<>();
+    Set<String> savedNames = new HashSet<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
         layouts.put(change.peer(), Objects.requireNonNull(change.layout()));
@@ -122,8 +121,8 @@ public final class GraphCompiler {
       } else if (revision.change() instanceof Change.MappingChange change
           && !change.isSuspended()) {
         changes.add(change);
-        if (revision.version() > 1 && revision.version() <= savedVersion) {
-          editedNames.add(change.name());
+        if (revision.version() <= savedVersion) {
+          savedNames.add(change.name());
         }
         if (revision.isFromFormat1()) {
           preUpgradeMappings.add(change.name());
@@ -171,8 +170,7 @@ public final class GraphCompiler {
       String problem = cycles.get(name);
       if (problem == null
           && compiled.keyProblem() != null
-          && editedNames.contains(name)
-          && !DeferredMappings.isDeferred(state, change.target(), name, compiled.sql())) {
+          && savedNames.contains(name)) {
         problem = compiled.keyProblem();
       }
       FittedMapping fitted =

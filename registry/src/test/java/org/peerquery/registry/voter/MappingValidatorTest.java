@@ -233,29 +233,42 @@ final class MappingValidatorTest {
     assertThat(listProblems()).isEmpty();
   }
 
+  @Test
+  void firstLoadRefusesAnAmbiguousKey() {
+    changeLayout("c", PARTY_LAYOUT);
+    assertThatThrownBy(() -> loadMappings(Map.of("bc", AMBIGUOUS_RULES)))
+        .hasMessageContaining("ambiguous_key");
+    createNetworkWith(DeferredMappings.createRevision("c", 0, "bc", AMBIGUOUS_RULES));
+    var load =
+        new ChangeCommand.PutMappings(Map.of("bc", AMBIGUOUS_RULES), OptionalLong.empty(), false);
+    assertThatThrownBy(() -> validator.validatePut(state, "c", load))
+        .hasMessageContaining("ambiguous_key");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ambiguousKeyOfTheFirstLoadStaysInForceUntilAnEdit(boolean isDeferred) {
+  void ambiguousKeyOfAnEarlierFirstLoadIsBroken(boolean isDeferred) {
     changeLayout("c", PARTY_LAYOUT);
-    if (!isDeferred) {
-      loadMappings(Map.of("bc", AMBIGUOUS_RULES));
+    Change change = new Change.MappingChange("bc", "b", "c", AMBIGUOUS_RULES, OptionalLong.empty());
+    if (isDeferred) {
+      createNetworkWith(DeferredMappings.createRevision("c", 0, "bc", AMBIGUOUS_RULES));
+      saveChanges(List.of(change));
+    } else {
+      createNetworkWith(Revision.createInitial("c", 0, change));
     }
+    assertThat(listProblems()).singleElement().asString().contains("'bc'", "ambiguous_key");
+    applyMappings("c", Map.of("bc", "SET KEYS BY ROW;" + AMBIGUOUS_RULES));
+    assertThat(listProblems()).isEmpty();
+  }
+
+  /** Replaces the state by a version 1 with all that is in force, and with {@code added}. */
+  private void createNetworkWith(Revision added) {
     List<Revision> revisions = new ArrayList<>();
     state
         .listRevisionsInForce(state.getVersion())
         .forEach(revision -> revisions.add(Revision.createInitial("c", 0, revision.change())));
-    if (isDeferred) {
-      revisions.add(DeferredMappings.createRevision("c", 0, "bc", AMBIGUOUS_RULES));
-    }
+    revisions.add(added);
     state = RegistryState.createInitial(1, revisions);
-    var load =
-        new ChangeCommand.PutMappings(Map.of("bc", AMBIGUOUS_RULES), OptionalLong.empty(), false);
-    saveChanges(validator.validatePut(state, "c", load).changes());
-    applyMappings("c", load.sqlByName());
-    assertThat(new GraphCompiler().compileGraph(state, state.getVersion()).mappings())
-        .containsKey("bc");
-    assertThatThrownBy(() -> applyMappings("c", Map.of("bc", AMBIGUOUS_RULES + "-- reviewed")))
-        .hasMessageContaining("ambiguous_key");
   }
 
   @Test
