@@ -178,7 +178,7 @@ final class RuleChecks {
             && table.columns().stream()
                     .filter(column -> !column.local() && column.referencedTable() == null)
                     .count()
-                == 1;
+                == (table.columns().get(columnIndex).referencedTable() == null ? 1 : 0);
     return variesByRule
         || repeatsFilter
         || isLinkRole

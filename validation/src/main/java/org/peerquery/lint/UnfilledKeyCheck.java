@@ -50,10 +50,11 @@ final class UnfilledKeyCheck {
       Mapping mapping, Layout source, MappingKey key, List<KeyUse> uses, Mapping incoming) {
     List<KeyUse> unlinked =
         uses.stream()
-            .filter(use -> findUnfilledArgument(use, incoming) != null)
+            .filter(use -> findUnfilledArgument(use, incoming, source) != null)
             .filter(use -> writesRelayedValue(use, incoming))
             .toList();
-    if (unlinked.stream().map(KeyUse::ruleIndex).distinct().count() < 2) {
+    // Two rules that write one table are usually alternatives, such as a rule and its fallback.
+    if (unlinked.stream().map(KeyUse::getTargetColumn).distinct().count() < 2) {
       return null;
     }
     KeyUse use = unlinked.getFirst();
@@ -69,15 +70,16 @@ final class UnfilledKeyCheck {
                 Selects.formatColumn(
                     use.rule().select(),
                     source,
-                    Objects.requireNonNull(findUnfilledArgument(use, incoming))),
+                    Objects.requireNonNull(findUnfilledArgument(use, incoming, source))),
                 incoming.name()));
   }
 
-  /** Returns a column of the key that is NULL in all rows that {@code incoming} gives its table. */
-  private static Expression.@Nullable ColumnRef findUnfilledArgument(KeyUse use, Mapping incoming) {
+  /** Returns a column of the key that is NULL in all rows that {@code incoming} gives its table. A NULL foreign key links nothing in the source either. */
+  private static Expression.@Nullable ColumnRef findUnfilledArgument(KeyUse use, Mapping incoming, Layout source) {
     for (Expression.ColumnRef column : Expressions.listColumns(use.getArguments())) {
       ColumnId id = RuleInputs.locateColumn(use.rule().select(), column);
       if (incoming.rules().stream().anyMatch(rule -> rule.targetTableIndex() == id.tableIndex())
+          && source.findReference(id) == null
           && !fillsColumn(incoming, id)) {
         return column;
       }
