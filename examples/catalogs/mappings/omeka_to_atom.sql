@@ -12,11 +12,13 @@ SELECT MAKE_KEY('resource', r.id), r.title FROM omeka.resource r WHERE r.resourc
 
 INSERT INTO atom.actor_i18n (id, authorized_form_of_name)
 SELECT MAKE_KEY('holder', o.id), o.value FROM omeka.value o WHERE o.property_id = 72
-UNION SELECT MAKE_KEY('resource', r.id), r.title FROM omeka.resource r WHERE r.resource_class_id = 2;
+UNION SELECT MAKE_KEY('resource', r.id), r.title FROM omeka.resource r
+WHERE r.resource_class_id = 2 AND r.is_public;
 
 INSERT INTO atom.actor (id, description_identifier)
 SELECT MAKE_KEY('resource', r.id), i.uri
-FROM omeka.resource r LEFT JOIN omeka.value i ON i.resource_id = r.id AND i.property_id = 10 WHERE r.resource_class_id = 2;
+FROM omeka.resource r LEFT JOIN omeka.value i ON i.resource_id = r.id AND i.property_id = 10
+WHERE r.resource_class_id = 2 AND r.is_public;
 
 -- A date is 1793-07-23, 1793/1794, /1794 or 1793/.. with an open end.
 INSERT INTO atom.event (id, object_id, start_date, end_date, type_id)

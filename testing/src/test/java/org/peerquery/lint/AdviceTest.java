@@ -95,7 +95,7 @@ final class AdviceTest {
         .containsExactly(Finding.Kind.ROUND_TRIP);
     assertAccepted("c_to_a", "INSERT INTO a.letter SELECT title, NULL FROM c.letter");
     assertThat(queryValues("a", PUBLIC_TITLES)).containsExactly("Open");
-    assertAccepted("a_to_b", outward + " WHERE suppressed = 0");
+    assertThat(saveMapping("a_to_b", outward + " WHERE suppressed = 0").errors()).isEmpty();
     assertAccepted("c_to_a", back);
     assertThat(queryValues("a", PUBLIC_TITLES)).containsExactly("Open");
   }

@@ -25,6 +25,10 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
+import java.util.Map;
+import java.util.HashMap;
+import org.peerquery.keys.RecordEntries;
+import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.Values;
 
 /**
@@ -39,14 +43,50 @@ final class DefaultCycleCheck {
    * What a path leaves of one stored row at {@code peer}.
    *
    * @param filledColumns the columns that have a value or see a default
-   * @param valueColumns those that hold the row's values or key
+   * @param copies the rows that stand for it
    * @param flagColumns those that depend on the row's flag
    */
   private record Arrival(
       String peer,
       Set<ColumnId> filledColumns,
-      Set<ColumnId> valueColumns,
+      Set<Copy> copies,
       Set<ColumnId> flagColumns) {}
+
+  /**
+   * A row that has the stored row's record.
+   *
+   * @param literals its constant cells, by which later rules can tell it from rows of other kinds
+   * @param nullColumns those without a value or default
+   */
+  private record Copy(int tableIndex, Map<Integer, Object> literals, Set<Integer> nullColumns) {
+    /** Returns false if {@code conjunct} cannot hold with this row as the entry {@code fromIndex}. */
+    boolean canSatisfy(Condition conjunct, int fromIndex) {
+      if (conjunct instanceof Condition.Or || conjunct instanceof Condition.Not) {
+        return true;
+      }
+      for (Expression operand : Conditions.listOperands(conjunct)) {
+        if (operand instanceof Expression.ColumnRef column && column.fromIndex() == fromIndex) {
+          Object literal = literals.get(column.columnIndex());
+          if (nullColumns.contains(column.columnIndex())
+              || (literal != null && !admitsValue(conjunct, literal))) {
+            return false;
+          }
+        }
+      }
+      return true;
+    }
+
+    private static boolean admitsValue(Condition conjunct, Object value) {
+      return switch (conjunct) {
+        case Condition.In in -> in.values().contains(value);
+        case Condition.Compare compare when compare.operator() == ComparisonOperator.EQUAL ->
+            compare.value().equals(value);
+        case Condition.Compare compare when compare.operator() == ComparisonOperator.NOT_EQUAL ->
+            !compare.value().equals(value);
+        default -> true;
+      };
+    }
+  }
 
   private record Path(List<Mapping> mappings, Arrival arrival) {}
 
@@ -143,7 +183,7 @@ final class DefaultCycleCheck {
           return extended;
         }
         if (!mapping.target().equals(flag.peer())
-            && !arrival.valueColumns().isEmpty()
+            && !arrival.copies().isEmpty()
             && visited.add(arrival)) {
           paths.add(new Path(extended, arrival));
         }
@@ -153,15 +193,11 @@ final class DefaultCycleCheck {
   }
 
   private Arrival createStoredArrival() {
-    List<ColumnId> columns = listColumns(graph.getLayout(flag.peer()));
-    Set<ColumnId> valueColumns = new HashSet<>();
-    for (int index = 0; index < table.columns().size(); index++) {
-      if (!table.columns().get(index).local() || table.primaryKey().equals(List.of(index))) {
-        valueColumns.add(new ColumnId(flag.id().tableIndex(), index));
-      }
-    }
-    valueColumns.remove(flag.id());
-    return new Arrival(flag.peer(), Set.copyOf(columns), valueColumns, Set.of(flag.id()));
+    return new Arrival(
+        flag.peer(),
+        Set.copyOf(listColumns(graph.getLayout(flag.peer()))),
+        Set.of(new Copy(flag.id().tableIndex(), Map.of(), Set.of())),
+        Set.of(flag.id()));
   }
 
   /** Returns null if a rule of {@code mapping} returns the row with the default. */
@@ -180,11 +216,12 @@ final class DefaultCycleCheck {
               .filter(comparison -> !(comparison instanceof Condition.NotNull))
               .anyMatch(
                   each -> readsAny(select, Conditions.listOperands(each), source.flagColumns()));
-      if (!isFiltered
-          && mapping.target().equals(flag.peer())
-          && appliesDefault(rule)
-          && readsAny(select, select.outputs(), source.valueColumns())) {
-        return null;
+      Table targetTable = target.tables().get(rule.targetTableIndex());
+      if (!isFiltered && relaysCopy(rule, targetTable, source)) {
+        if (mapping.target().equals(flag.peer()) && appliesDefault(rule)) {
+          return null;
+        }
+        arrival.copies().add(createCopy(rule, targetTable));
       }
       for (int index = 0; index < select.outputs().size(); index++) {
         ColumnId id = new ColumnId(rule.targetTableIndex(), index);
@@ -202,13 +239,35 @@ final class DefaultCycleCheck {
           arrival.filledColumns().add(id);
           if (readsAny(select, output, source.flagColumns())) {
             arrival.flagColumns().add(id);
-          } else if (readsAny(select, output, source.valueColumns())) {
-            arrival.valueColumns().add(id);
           }
         }
       }
     }
     return arrival;
+  }
+
+  private boolean relaysCopy(Rule rule, Table targetTable, Arrival source) {
+    int fromIndex = RecordEntries.findRecordEntry(rule, graph.getLayout(source.peer()), targetTable);
+    List<Condition> conjuncts = Selects.listRequiredConjuncts(rule.select());
+    return source.copies().stream()
+        .filter(copy -> copy.tableIndex() == rule.select().from().get(fromIndex).tableIndex())
+        .anyMatch(copy -> conjuncts.stream().allMatch(each -> copy.canSatisfy(each, fromIndex)));
+  }
+
+  private static Copy createCopy(Rule rule, Table targetTable) {
+    Copy copy = new Copy(rule.targetTableIndex(), new HashMap<>(), new HashSet<>());
+    for (int index = 0; index < targetTable.columns().size(); index++) {
+      if (rule.select().outputs().get(index) instanceof Expression.Literal literal) {
+        Object value =
+            rule.listsColumn(index) ? literal.value() : targetTable.columns().get(index).defaultValue();
+        if (value == null) {
+          copy.nullColumns().add(index);
+        } else {
+          copy.literals().put(index, value);
+        }
+      }
+    }
+    return copy;
   }
 
   private boolean appliesDefault(Rule rule) {
@@ -245,7 +304,7 @@ final class DefaultCycleCheck {
     return new Finding(
         Finding.Kind.ROUND_TRIP,
         mapping.name(),
-        ("mapping '%1$s': round_trip: through %2$s, each row of %3$s.%4$s returns without its %5$s, and then passes a"
+        ("mapping '%1$s': round_trip: through %2$s, a row of %3$s.%4$s returns without its %5$s, and then passes a"
                 + " comparison as the default %6$s. Add WHERE %5$s = %6$s to the rules of %7$s, or carry the column around the"
                 + " cycle, or write NULL for it in %8$s")
             .formatted(

@@ -28,7 +28,7 @@ final class RuleChecks {
   /** The names of columns whose literal classifies a row, and so holds wherever the row is from. */
   private static final Pattern CODE_COLUMN_NAME =
       Pattern.compile(
-          "(?i)(?:.*_)?(?:kind|(?:i|item|doc|media)?type|role|relator|property|predicate|attribute|field|form|format|genre|category|class|level|scheme|vocabulary|tag|unit|function|funktion|rolle|typ|gattung)(?:_?(?:id|code|name))?");
+          "(?i)(?:.*_)?(?:kind|(?:i|item|doc|media)?type|role|relator|property|predicate|attribute|field|form|format|genre|category|class|level(?:_of_description)?|scheme|vocabulary|tag|unit|function|funktion|rolle|typ|gattung)(?:_?(?:id|code|name))?");
 
   private RuleChecks() {}
 
