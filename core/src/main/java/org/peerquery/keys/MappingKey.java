@@ -167,6 +167,6 @@ public final class MappingKey {
         KeyUse.groupBySignature(
             KeyUse.unifyTypes(
                 Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)),
- rowKey);
+        rowKey);
   }
 }

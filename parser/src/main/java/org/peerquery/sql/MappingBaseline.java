@@ -187,7 +187,8 @@ final class MappingBaseline {
         original != null
             && original.key().getRowKey() != null
             && getClause(current) == KeyClause.VALUE
-            && !original.outputs().stream().allMatch(output -> fittingIndexes.contains(output.ruleIndex()));
+            && !original.outputs().stream()
+                .allMatch(output -> fittingIndexes.contains(output.ruleIndex()));
     return current == null || hasLostRowKey || getClause(current) == getClause(original)
         ? null
         : "the %s would group rows by clause %d instead of clause %d"

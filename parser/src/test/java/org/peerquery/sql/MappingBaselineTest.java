@@ -79,7 +79,8 @@ final class MappingBaselineTest {
 
   @ParameterizedTest
   @CsvSource({"mark, mark, VALUE", "id, sheet_id, PRIMARY_KEY"})
-  void keepsItsGroupingWithoutTheRuleOfAnotherTable(String sheetColumn, String imageColumn, KeyClause expectedClause) {
+  void keepsItsGroupingWithoutTheRuleOfAnotherTable(
+      String sheetColumn, String imageColumn, KeyClause expectedClause) {
     String sheet = "sheet: id, mark, title, name";
     Layout source = parseKeyedLayout(sheet, "image: sheet_id sheet, mark, link");
     Layout target = parseKeyedLayout("document: id, title", "part: document_id document, name");

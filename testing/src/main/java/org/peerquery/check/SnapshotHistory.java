@@ -43,9 +43,6 @@ record SnapshotHistory(
             || snapshots.subMap(atVersion, true, version, true).values().stream()
                 .anyMatch(snapshot -> !snapshot.sqlByMapping().containsKey(mapping))
         ? null
-        : new Text(
-            sql,
-            graph.getLayout(compiled.source()),
-            graph.getLayout(compiled.target()));
+        : new Text(sql, graph.getLayout(compiled.source()), graph.getLayout(compiled.target()));
   }
 }

@@ -98,7 +98,8 @@ final class KeyLimitsTest {
         INSERT INTO sheet VALUES (1, 'A', 'Goethe'), (1, 'A', 'Voigt')""",
         "");
     addPeer("b", DOCUMENTS, "");
-    mappings.put("a_to_b", "INSERT INTO b.unit SELECT MAKE_KEY('l', letter_id), title FROM a.sheet");
+    mappings.put(
+        "a_to_b", "INSERT INTO b.unit SELECT MAKE_KEY('l', letter_id), title FROM a.sheet");
     assertThat(queryValues("b", "SELECT COUNT(*) FROM unit")).containsExactly(1L);
   }
 

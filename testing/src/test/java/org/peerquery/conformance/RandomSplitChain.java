@@ -11,8 +11,8 @@ import org.peerquery.reference.CaseFile;
 
 /**
  * Draws a chain of peers whose mappings split and join letters, and link the notes by their foreign
- * keys. Relayed letters repeat or lack the primary key. The expected rows are the stored facts. Used
- * once.
+ * keys. Relayed letters repeat or lack the primary key. The expected rows are the stored facts.
+ * Used once.
  */
 final class RandomSplitChain {
   private static final int MAX_HOP_COUNT = 5;

@@ -87,7 +87,8 @@ final class AdviceTest {
         .singleElement()
         .extracting(Finding::message)
         .asString()
-        .contains("round_trip", "WHERE suppressed = 0 to the rules of a_to_b", "NULL for it in c_to_a");
+        .contains(
+            "round_trip", "WHERE suppressed = 0 to the rules of a_to_b", "NULL for it in c_to_a");
     assertThat(
             MappingChecker.checkNetwork(
                 loadNetwork().graph(), RowSource.ofRows(Map.of()), Deadline.afterMillis(60_000)))
@@ -118,7 +119,8 @@ final class AdviceTest {
         "b", "CREATE TABLE letter (title TEXT, language TEXT)", "defaults: {letter.language: de}");
     String stored = "INSERT INTO b.letter SELECT title, 'fr' FROM ONLY a.letter;";
     assertThat(
-            saveMapping("a_to_b", stored + "INSERT INTO b.letter (title) SELECT title FROM a.letter")
+            saveMapping(
+                    "a_to_b", stored + "INSERT INTO b.letter (title) SELECT title FROM a.letter")
                 .errors())
         .singleElement()
         .extracting(Finding::message)
@@ -171,7 +173,8 @@ final class AdviceTest {
   @Test
   void draftMarksTheHolderAsAGuess() {
     addPeer("a", TITLES, "");
-    addPeer("b", "CREATE TABLE letter (title TEXT, holder TEXT)", "defaults: {letter.holder: Bonn}");
+    addPeer(
+        "b", "CREATE TABLE letter (title TEXT, holder TEXT)", "defaults: {letter.holder: Bonn}");
     String draft = draftMapping("a", "b");
     assertThat(draft).contains("'a' -- holder" + MappingDrafter.GUESS_MARK);
     assertAccepted("a_to_b", draft);

@@ -50,7 +50,8 @@ final class DefaultCheck {
       for (int index = 0; index < table.columns().size(); index++) {
         Object value = table.columns().get(index).defaultValue();
         String name = table.name() + "." + table.columns().get(index).name();
-        for (Rule other : value == null || rule.listsColumn(index) ? List.<Rule>of() : mapping.rules()) {
+        for (Rule other :
+            value == null || rule.listsColumn(index) ? List.<Rule>of() : mapping.rules()) {
           if (other.targetTableIndex() == rule.targetTableIndex()
               && canDiffer(other.select(), index, value)
               && coversRows(rule, other)) {

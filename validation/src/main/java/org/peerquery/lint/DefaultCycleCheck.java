@@ -5,16 +5,20 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.RecordEntries;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Expression;
@@ -25,10 +29,6 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
-import java.util.Map;
-import java.util.HashMap;
-import org.peerquery.keys.RecordEntries;
-import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.Values;
 
 /**
@@ -47,10 +47,7 @@ final class DefaultCycleCheck {
    * @param flagColumns those that depend on the row's flag
    */
   private record Arrival(
-      String peer,
-      Set<ColumnId> filledColumns,
-      Set<Copy> copies,
-      Set<ColumnId> flagColumns) {}
+      String peer, Set<ColumnId> filledColumns, Set<Copy> copies, Set<ColumnId> flagColumns) {}
 
   /**
    * A row that has the stored row's record.
@@ -59,7 +56,9 @@ final class DefaultCycleCheck {
    * @param nullColumns those without a value or default
    */
   private record Copy(int tableIndex, Map<Integer, Object> literals, Set<Integer> nullColumns) {
-    /** Returns false if {@code conjunct} cannot hold with this row as the entry {@code fromIndex}. */
+    /**
+     * Returns false if {@code conjunct} cannot hold with this row as the entry {@code fromIndex}.
+     */
     boolean canSatisfy(Condition conjunct, int fromIndex) {
       if (conjunct instanceof Condition.Or || conjunct instanceof Condition.Not) {
         return true;
@@ -104,14 +103,18 @@ final class DefaultCycleCheck {
     column = table.columns().get(flag.id().columnIndex());
   }
 
-  /** Finds the first such cycle through {@code mappings} for a flag without one in {@code previous}. */
+  /**
+   * Finds the first such cycle through {@code mappings} for a flag without one in {@code previous}.
+   */
   static List<Finding> findNewCycles(
       MappingGraph graph, Collection<Mapping> mappings, MappingGraph previous) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
     Set<String> ends = new HashSet<>();
     mappings.forEach(mapping -> Collections.addAll(ends, mapping.source(), mapping.target()));
     for (Flag flag :
-        streamFlags(graph).sorted(Comparator.comparing(each -> !ends.contains(each.peer()))).toList()) {
+        streamFlags(graph)
+            .sorted(Comparator.comparing(each -> !ends.contains(each.peer())))
+            .toList()) {
       DefaultCycleCheck check = new DefaultCycleCheck(graph, flag);
       List<Mapping> cycle = check.findCycle(deadline);
       Mapping edited = cycle.stream().filter(mappings::contains).findFirst().orElse(null);
@@ -161,7 +164,9 @@ final class DefaultCycleCheck {
     return layout != null
         && id != null
         && layout.getColumn(id).defaultValue() != null
-        && !new DefaultCycleCheck(previous, new Flag(flag.peer(), id)).findCycle(deadline).isEmpty();
+        && !new DefaultCycleCheck(previous, new Flag(flag.peer(), id))
+            .findCycle(deadline)
+            .isEmpty();
   }
 
   /** Searches breadth first. Returns no mappings without a cycle, or after {@code deadline}. */
@@ -177,7 +182,8 @@ final class DefaultCycleCheck {
     while (!paths.isEmpty() && !deadline.isExpired()) {
       Path path = paths.remove();
       for (Mapping mapping : index.getOutgoing(path.arrival().peer())) {
-        List<Mapping> extended = Stream.concat(path.mappings().stream(), Stream.of(mapping)).toList();
+        List<Mapping> extended =
+            Stream.concat(path.mappings().stream(), Stream.of(mapping)).toList();
         Arrival arrival = applyMapping(mapping, path);
         if (arrival == null) {
           return extended;
@@ -247,7 +253,8 @@ final class DefaultCycleCheck {
   }
 
   private boolean relaysCopy(Rule rule, Table targetTable, Arrival source) {
-    int fromIndex = RecordEntries.findRecordEntry(rule, graph.getLayout(source.peer()), targetTable);
+    int fromIndex =
+        RecordEntries.findRecordEntry(rule, graph.getLayout(source.peer()), targetTable);
     List<Condition> conjuncts = Selects.listRequiredConjuncts(rule.select());
     return source.copies().stream()
         .filter(copy -> copy.tableIndex() == rule.select().from().get(fromIndex).tableIndex())
@@ -259,7 +266,9 @@ final class DefaultCycleCheck {
     for (int index = 0; index < targetTable.columns().size(); index++) {
       if (rule.select().outputs().get(index) instanceof Expression.Literal literal) {
         Object value =
-            rule.listsColumn(index) ? literal.value() : targetTable.columns().get(index).defaultValue();
+            rule.listsColumn(index)
+                ? literal.value()
+                : targetTable.columns().get(index).defaultValue();
         if (value == null) {
           copy.nullColumns().add(index);
         } else {
@@ -275,14 +284,18 @@ final class DefaultCycleCheck {
     return rule.targetTableIndex() == flag.id().tableIndex()
         && !rule.select().storedOnly()
         && (!rule.listsColumn(index)
-            || rule.select().outputs().get(index).equals(new Expression.Literal(column.defaultValue())));
+            || rule.select()
+                .outputs()
+                .get(index)
+                .equals(new Expression.Literal(column.defaultValue())));
   }
 
   /** Returns whether {@code arrival} has each table and column that {@code select} requires. */
   private boolean hasInputs(Select select, Arrival arrival) {
     Layout layout = graph.getLayout(arrival.peer());
     return select.from().stream()
-            .filter(from -> !from.optional() && !layout.tables().get(from.tableIndex()).isCodeTable())
+            .filter(
+                from -> !from.optional() && !layout.tables().get(from.tableIndex()).isCodeTable())
             .allMatch(
                 from ->
                     arrival.filledColumns().stream()

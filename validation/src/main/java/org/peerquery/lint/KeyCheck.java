@@ -23,9 +23,7 @@ import org.peerquery.model.Rule;
 final class KeyCheck {
   private KeyCheck() {}
 
-  /**
-   * Returns the ambiguous keys of {@code mapping}, unless it repeats {@code previous}.
-   */
+  /** Returns the ambiguous keys of {@code mapping}, unless it repeats {@code previous}. */
   static List<Finding> findNewAmbiguousKeys(
       Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
     return mapping.equals(previous)
@@ -67,7 +65,9 @@ final class KeyCheck {
                       .map(MappingKey::getDescription)
                       .collect(Collectors.joining(" and the "))
                   + ", so answers can differ from those of release 0.1.0, which merged them; begin the mapping with SET KEYS BY ROW; to confirm this, or with "
-                  + rowKeys.stream().map(MappingKey::formatValueSetting).collect(Collectors.joining(" or "))
+                  + rowKeys.stream()
+                      .map(MappingKey::formatValueSetting)
+                      .collect(Collectors.joining(" or "))
                   + " if the source spreads one record over several rows"));
     }
     return findings;

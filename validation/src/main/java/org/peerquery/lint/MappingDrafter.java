@@ -156,8 +156,8 @@ public final class MappingDrafter {
   }
 
   /**
-   * Fills the target of {@code pair}, and its detail tables other than {@code pairedTables}. Returns
-   * the rule for the target.
+   * Fills the target of {@code pair}, and its detail tables other than {@code pairedTables}.
+   * Returns the rule for the target.
    */
   private RuleDraft draftRules(TablePairing.Pair pair, Set<Table> pairedTables) {
     Table from = pair.source();
@@ -226,7 +226,9 @@ public final class MappingDrafter {
         .anyMatch(each -> Hierarchies.findClosure(layout, each) != null);
   }
 
-  /** Copies the pairs of {@code WITHIN} with the keys of {@code rowRule}, if both tables have them. */
+  /**
+   * Copies the pairs of {@code WITHIN} with the keys of {@code rowRule}, if both tables have them.
+   */
   private void draftHierarchy(Table from, Table table, RuleDraft rowRule) {
     Hierarchies.Closure read = Hierarchies.findClosure(source, from);
     Hierarchies.Closure written = Hierarchies.findClosure(target, table);
@@ -403,7 +405,8 @@ public final class MappingDrafter {
     if (match.local()) {
       Reference referenced = NameMatcher.findReference(source, match);
       if (referenced == null) {
-        // A number that refers to no table, such as the id of a letter with several rows, groups rows.
+        // A number that refers to no table, such as the id of a letter with several rows, groups
+        // rows.
         return match.referencedTable() == null
                 && column.referencedTable() == null
                 && !NameMatcher.holdsPartialKey(source, from, match)

@@ -3,8 +3,10 @@ package org.peerquery.lint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyLinks;
+import org.peerquery.keys.RecordEntries;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
@@ -15,8 +17,6 @@ import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
-import java.util.stream.IntStream;
-import org.peerquery.keys.RecordEntries;
 import org.peerquery.model.Table;
 
 /** Finds the rules whose rows probably get the record of the wrong table. */

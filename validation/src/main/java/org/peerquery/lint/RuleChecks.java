@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
@@ -20,7 +21,6 @@ import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.ParseText;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 
 /** The warnings that one mapping's rules earn, given the mappings into its source. */
@@ -138,7 +138,9 @@ final class RuleChecks {
         : "the unjoined value " + Selects.formatColumn(select, source, inputs.getFirst());
   }
 
-  /** Returns whether conditions lead from the entry {@code fromIndex} to one that is no code table. */
+  /**
+   * Returns whether conditions lead from the entry {@code fromIndex} to one that is no code table.
+   */
   private static boolean dependsOnRow(Select select, Layout layout, int fromIndex) {
     List<Integer> joinedIndexes = new ArrayList<>(List.of(fromIndex));
     for (int position = 0; position < joinedIndexes.size(); position++) {
@@ -148,7 +150,9 @@ final class RuleChecks {
       for (Condition conjunct : Conditions.listConjuncts(select)) {
         List<Integer> indexes = Expressions.listFromIndexes(Conditions.listOperands(conjunct));
         if (indexes.contains(joinedIndexes.get(position))) {
-          indexes.stream().filter(index -> !joinedIndexes.contains(index)).forEach(joinedIndexes::add);
+          indexes.stream()
+              .filter(index -> !joinedIndexes.contains(index))
+              .forEach(joinedIndexes::add);
         }
       }
     }

@@ -2,19 +2,19 @@ package org.peerquery.lint;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.peerquery.model.Values;
 
 /** The SQL text of one drafted rule, whose first source table has the alias {@code s}. */
@@ -79,7 +79,9 @@ final class RuleDraft {
     return value != null && assignments.contains(new Assignment(column, value, false));
   }
 
-  /** Lets the rows that see only the default of {@code match} see that of its copy {@code column}. */
+  /**
+   * Lets the rows that see only the default of {@code match} see that of its copy {@code column}.
+   */
   void relayDefault(Column match, Column column) {
     if (match.defaultValue() instanceof Object value
         && value.equals(column.defaultValue())
@@ -167,7 +169,8 @@ final class RuleDraft {
           passing.stream().filter(each -> !omitted.contains(each.column())).toList();
       if (!listed.isEmpty()) {
         rules.add(
-            formatComment("A copy passes on no default, so this rule relays the rows that have one.")
+            formatComment(
+                    "A copy passes on no default, so this rule relays the rows that have one.")
                 + "\n"
                 + formatRule(listed, "", omitted));
       }
@@ -191,13 +194,16 @@ final class RuleDraft {
     return IntStream.range(1, 1 << columns.size())
         .mapToObj(
             mask ->
-                columns.stream().filter(each -> (mask & (1 << columns.indexOf(each))) != 0).toList())
+                columns.stream()
+                    .filter(each -> (mask & (1 << columns.indexOf(each))) != 0)
+                    .toList())
         .toList();
   }
 
   private String formatRule(List<Assignment> listed, String only, List<Column> defaultedColumns) {
     List<String> conditions =
-        Stream.concat(Stream.ofNullable(filter), defaultedColumns.stream().map(defaultConditions::get))
+        Stream.concat(
+                Stream.ofNullable(filter), defaultedColumns.stream().map(defaultConditions::get))
             .toList();
     StringBuilder text =
         new StringBuilder(

@@ -74,8 +74,12 @@ final class UnfilledKeyCheck {
                 incoming.name()));
   }
 
-  /** Returns a column of the key that is NULL in all rows that {@code incoming} gives its table. A NULL foreign key links nothing in the source either. */
-  private static Expression.@Nullable ColumnRef findUnfilledArgument(KeyUse use, Mapping incoming, Layout source) {
+  /**
+   * Returns a column of the key that is NULL in all rows that {@code incoming} gives its table. A
+   * NULL foreign key links nothing in the source either.
+   */
+  private static Expression.@Nullable ColumnRef findUnfilledArgument(
+      KeyUse use, Mapping incoming, Layout source) {
     for (Expression.ColumnRef column : Expressions.listColumns(use.getArguments())) {
       ColumnId id = RuleInputs.locateColumn(use.rule().select(), column);
       if (incoming.rules().stream().anyMatch(rule -> rule.targetTableIndex() == id.tableIndex())

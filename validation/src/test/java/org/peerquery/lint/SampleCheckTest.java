@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerquery.model.ColumnId;
 import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
-import org.peerquery.model.PeerQueryException;
 
 final class SampleCheckTest {
   private static final String PARTIES = "sender, recipient";

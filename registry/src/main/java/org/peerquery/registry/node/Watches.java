@@ -47,7 +47,8 @@ final class Watches {
   private volatile CachedProblems cachedProblems = new CachedProblems(ProblemIndex.EMPTY, Map.of());
   private final AmbiguousKeyScanner keyScanner;
 
-  private record CachedProblems(ProblemIndex index, Map<Change.MappingChange, String> keyProblems) {}
+  private record CachedProblems(
+      ProblemIndex index, Map<Change.MappingChange, String> keyProblems) {}
 
   private record Watch(
       String sender, RegistryProto.WatchRequest known, CompletableFuture<byte[]> reply) {}
@@ -171,7 +172,8 @@ final class Watches {
     if (state.getVersion() == 0) {
       return ProblemIndex.EMPTY;
     }
-    if (cached.index().version() != state.getVersion() || !cached.keyProblems().equals(keyProblems)) {
+    if (cached.index().version() != state.getVersion()
+        || !cached.keyProblems().equals(keyProblems)) {
       cached = new CachedProblems(ProblemIndex.ofState(state, keyProblems), keyProblems);
       cachedProblems = cached;
       keyScanner.startScan();

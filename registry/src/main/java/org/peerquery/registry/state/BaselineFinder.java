@@ -74,12 +74,7 @@ final class BaselineFinder implements MappingHistory {
     long baselineVersion = findBaselineVersion(mapping, atVersion);
     Layout source = findLayout(change.source(), baselineVersion);
     Layout target = findLayout(change.target(), baselineVersion);
-    return source == null || target == null
-        ? null
-        : new Text(
-            sql,
-            source,
-target);
+    return source == null || target == null ? null : new Text(sql, source, target);
   }
 
   /**

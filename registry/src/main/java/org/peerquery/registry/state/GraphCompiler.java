@@ -77,7 +77,8 @@ public final class GraphCompiler {
 
   /**
    * Compiles {@code version}. The rules that no longer fit, or that close a refused cycle, become a
-   * {@link BrokenMapping}. So does a mapping with an ambiguous key. A mapping that an administrator suspended is absent.
+   * {@link BrokenMapping}. So does a mapping with an ambiguous key. A mapping that an administrator
+   * suspended is absent.
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
     return compileGraph(state, version, version, new BaselineFinder(state, version), Set.of());
@@ -168,9 +169,7 @@ public final class GraphCompiler {
       String name = change.name();
       CompiledMapping compiled = Objects.requireNonNull(compiledByName.get(name));
       String problem = cycles.get(name);
-      if (problem == null
-          && compiled.keyProblem() != null
-          && savedNames.contains(name)) {
+      if (problem == null && compiled.keyProblem() != null && savedNames.contains(name)) {
         problem = compiled.keyProblem();
       }
       FittedMapping fitted =

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
-import org.peerquery.proto.RegistryProto;
-import org.peerquery.registry.state.Change;
-import org.peerquery.registry.state.RegistryState;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
 
 class ProblemIndexTest {

@@ -1,6 +1,7 @@
 package org.peerquery.lint.sample;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,8 +33,6 @@ import org.peerquery.model.Row;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 import org.peerquery.model.ValueType;
 
 /** The checks of a mapping's keys and row numbers that need its source's stored rows. */
@@ -90,8 +90,8 @@ final class KeyEvidence {
   }
 
   /**
-   * Finds the tables without a {@code records} entry whose rows the mapping unites under one key.
-   * A count then exceeds the items that the key describes. Of the keys from one table, only that of
+   * Finds the tables without a {@code records} entry whose rows the mapping unites under one key. A
+   * count then exceeds the items that the key describes. Of the keys from one table, only that of
    * the widest row describes its items.
    */
   static List<Conflict> findUnitedRows(MappingGraph graph, Mapping mapping, PeerSample sample) {
@@ -109,7 +109,9 @@ final class KeyEvidence {
               Map.entry(use, key),
               BinaryOperator.maxBy(
                   Comparator.comparingInt(
-                      entry -> Expressions.listColumns(entry.getKey().rule().select().outputs()).size())));
+                      entry ->
+                          Expressions.listColumns(entry.getKey().rule().select().outputs())
+                              .size())));
         }
       }
     }
@@ -141,7 +143,9 @@ final class KeyEvidence {
                     mapping.source(),
                     table.name(),
                     duplicate,
-                    columns.stream().map(id -> layout.getColumn(id).name()).collect(Collectors.joining(", "))));
+                    columns.stream()
+                        .map(id -> layout.getColumn(id).name())
+                        .collect(Collectors.joining(", "))));
   }
 
   private void addEvidence(Conflict.Kind kind, Object subject, String description) {
@@ -265,7 +269,11 @@ final class KeyEvidence {
                                 + " Begin the mapping with SET KEYS BY ROW; if each of those rows is its own record, or with"
                                 + " %s if they are one")
                             .formatted(
-                                key.getDescription(), key.getLine(), mapping.source(), duplicate, key.formatValueSetting())));
+                                key.getDescription(),
+                                key.getLine(),
+                                mapping.source(),
+                                duplicate,
+                                key.formatValueSetting())));
       }
     }
   }

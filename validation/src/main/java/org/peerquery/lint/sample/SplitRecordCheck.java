@@ -1,6 +1,7 @@
 package org.peerquery.lint.sample;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +9,11 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
-import org.peerquery.model.Column;
-import java.util.Comparator;
 import org.peerquery.model.Table;
 
 /**
