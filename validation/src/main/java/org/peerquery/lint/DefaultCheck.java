@@ -136,7 +136,8 @@ final class DefaultCheck {
       Table table = graph.getLayout(mapping.target()).tables().get(rule.targetTableIndex());
       for (int index = 0; index < table.columns().size() && !rule.select().storedOnly(); index++) {
         Column column = table.columns().get(index);
-        if (column.defaultValue() instanceof Object value
+        Object value = column.defaultValue();
+        if (value != null
             && rule.select().outputs().get(index) instanceof Expression.ColumnRef reference) {
           ColumnId id = RuleInputs.locateColumn(rule.select(), reference);
           if (value.equals(source.getColumn(id).defaultValue())

@@ -83,9 +83,8 @@ final class RuleDraft {
    * Lets the rows that see only the default of {@code match} see that of its copy {@code column}.
    */
   void relayDefault(Column match, Column column) {
-    if (match.defaultValue() instanceof Object value
-        && value.equals(column.defaultValue())
-        && copiesColumn(match, column)) {
+    Object value = match.defaultValue();
+    if (value != null && value.equals(column.defaultValue()) && copiesColumn(match, column)) {
       defaultConditions.put(
           column, "s." + quoteName(match.name()) + " = " + Values.formatLiteral(value));
     }
