@@ -12,12 +12,14 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.MetadataImporter;
@@ -58,10 +60,13 @@ public final class CatalogImporter {
   private static final int MAX_PASS_COUNT = 32;
 
   private final CatalogFile catalog;
+  private final Predicate<String> isUsed;
   private final boolean isLive;
   private final DoubleConsumer progress;
 
-  private CatalogImporter(CatalogFile catalog, boolean isLive, DoubleConsumer progress) {
+  private CatalogImporter(
+      CatalogFile catalog, Predicate<String> isUsed, boolean isLive, DoubleConsumer progress) {
+    this.isUsed = isUsed;
     this.isLive = isLive;
     this.catalog = catalog;
     this.progress = progress;
@@ -80,7 +85,7 @@ public final class CatalogImporter {
           database
               + " already exists. To update it, list the files under `source` in peer.yaml and name only the directory. To change its layout, delete it first.");
     }
-    return importSource(database, source, Path.of(""), isLive, progress).orElseThrow();
+    return importSource(database, source, Path.of(""), _ -> true, isLive, progress).orElseThrow();
   }
 
   /**
@@ -98,18 +103,36 @@ public final class CatalogImporter {
         Catalog.resolveFile(config),
         source,
         config.file().resolveSibling(""),
+        table -> mayUseTable(config, table),
         !config.publishesSnapshots(),
         progress);
   }
 
+  /**
+   * Returns false only if {@code config} lists its tables, and no entry or view names {@code
+   * table}.
+   */
+  private static boolean mayUseTable(PeerConfig config, String table) {
+    List<PeerConfig.Name> listed = config.tables();
+    return listed == null
+        || Stream.concat(
+                listed.stream().map(PeerConfig.Name::text), config.views().values().stream())
+            .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains(table));
+  }
+
   private static Optional<ImportReport> importSource(
-      Path database, Source source, Path baseDirectory, boolean isLive, DoubleConsumer progress)
+      Path database,
+      Source source,
+      Path baseDirectory,
+      Predicate<String> isUsed,
+      boolean isLive,
+      DoubleConsumer progress)
       throws IOException {
     try (CatalogFile catalog = new CatalogFile(database)) {
       if (Files.exists(database)) {
         catalog.readCatalog();
       }
-      CatalogImporter importer = new CatalogImporter(catalog, isLive, progress);
+      CatalogImporter importer = new CatalogImporter(catalog, isUsed, isLive, progress);
       Optional<ImportReport> report =
           switch (source) {
             case Source.Files files -> importer.importFiles(files, baseDirectory);
@@ -233,7 +256,7 @@ public final class CatalogImporter {
       metadata.createTables(table);
       table.listTables().forEach(tables::remove);
     }
-    return new KeptLayout(tables.values());
+    return new KeptLayout(tables.values(), isUsed);
   }
 
   private ImportReport harvestEndpoint(Source.Endpoint endpoint) throws IOException, SQLException {

@@ -114,6 +114,21 @@ class SpreadsheetRefreshTest extends ImportFixture {
   }
 
   @Test
+  void onlyATableThatIsPublishedOrInAViewMustKeepItsRows() throws Exception {
+    String config = Files.readString(configFile).replace("tables: all", "tables: [photos]");
+    Files.writeString(configFile, config + "views: {place: SELECT name FROM Photos_Places}\n");
+    Path notes = writeFile("photos notes.csv", "title\tnote\nMill\tclosed\n");
+    Path places = writeFile("photos places.csv", "name\tcode\nUster\tU\n");
+    runImport();
+    Files.writeString(notes, "title\tnote\n");
+    runImport();
+    Files.delete(notes);
+    runImport();
+    Files.delete(places);
+    assertThat(runFailingImport()).contains("rows of the table photos_places");
+  }
+
+  @Test
   void refusesTwoSuccessorsOfAFile() throws Exception {
     Path first = Files.move(directory.resolve("photos.csv"), directory.resolve("photos 2027.csv"));
     Files.copy(first, directory.resolve("photos 2027 (closed).csv"));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -17,14 +18,23 @@ public final class KeptLayout {
       "To change the layout instead, delete the catalog and import again; mappings that use it can break.";
 
   private final List<KeptTable> unclaimedTables;
+  private final Predicate<String> isUsed;
 
-  /** {@code tables} is empty for a first import. */
-  public KeptLayout(Collection<KeptTable> tables) {
+  /**
+   * {@code tables} is empty for a first import. A table whose name fails {@code isUsed} may lose
+   * its rows or its input, so that an unpublished sheet blocks no withdrawal.
+   */
+  public KeptLayout(Collection<KeptTable> tables, Predicate<String> isUsed) {
     unclaimedTables = new ArrayList<>(tables);
+    this.isUsed = isUsed;
+  }
+
+  boolean requiresRows(KeptTable table) {
+    return table.rowCount() > 0 && isUsed.test(table.name());
   }
 
   /**
-   * Returns the table of each input that has one, and throws if a table is left. The order of
+   * Returns the table of each input that has one, and throws if a used one is left. The order of
    * {@code inputs} has no effect.
    */
   Map<TableInput, KeptTable> claimTables(List<TableInput> inputs) {
@@ -67,7 +77,7 @@ public final class KeptLayout {
     for (KeptTable table : freeTables) {
       List<TableInput> matches =
           freeInputs.stream().filter(input -> isMatch.test(table, input)).toList();
-      if (matches.size() > 1) {
+      if (matches.size() > 1 && isUsed.test(table.name())) {
         throw new PeerQueryException(
             ErrorCode.INVALID_REQUEST,
             "The rows of the table %s could be those of %s. Restore the name of its file and sheet, or remove the others. %s"
@@ -88,6 +98,7 @@ public final class KeptLayout {
   }
 
   public void checkAllClaimed() {
+    unclaimedTables.removeIf(table -> !isUsed.test(table.name()));
     if (!unclaimedTables.isEmpty()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,

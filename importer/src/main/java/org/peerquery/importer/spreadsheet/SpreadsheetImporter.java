@@ -235,12 +235,12 @@ public final class SpreadsheetImporter {
   }
 
   /** Refuses an input that has lost all rows, or whose columns only their position tells apart. */
-  private static void checkRefresh(
+  private void checkRefresh(
       KeptTable kept, CsvFile file, List<String> headers, List<ColumnProfile> profiles) {
-    if (kept.rowCount() > 0 && profiles.stream().allMatch(ColumnProfile::isEmpty)) {
+    if (keptLayout.requiresRows(kept) && profiles.stream().allMatch(ColumnProfile::isEmpty)) {
       throw file.getParser()
           .createError(
-              "it has no rows, and the table %s has %d. Export it again. To publish none, remove the table from peer.yaml."
+              "it has no rows, and the table %s has %d. Export it again. To publish none, remove the table and its views from peer.yaml."
                   .formatted(kept.name(), kept.rowCount()));
     }
     for (KeptTable.Column column : kept.columns()) {
