@@ -80,8 +80,8 @@ A second attempt used the maximum of 8 MiB, on 90,000 short texts:
 | MySQL, `TEXT`, padding collation | 7.2 s, above | Stopped after 4 s; the keys would be 8 times as large |
 | MySQL, `LONGTEXT`, its default collation | Exact | |
 
-So MariaDB reads a view with 8 MiB and a buffer of 32 MiB, which is exact or fails with 1038. After that error the view is read with 16 KiB. What remains is a key that is declared
-longer than about 2 MB, and MySQL's padding collations: `viewKeepsLongtextsApartThatDifferAfterSixteenKilobytes` is expected to fail. Refusing on 1038 would refuse
+So MariaDB reads a view with 8 MiB and a buffer of [8 MiB](bugs/mariadb-padded-sort-keys.md), which is exact or fails with 1038. After that error the view is read with 16 KiB. What remains is a key that is declared
+longer than about 550 KB, and MySQL's padding collations: `viewKeepsLongtextsApartThatDifferAfterSixteenKilobytes` is expected to fail. Refusing on 1038 would refuse
 `SELECT DISTINCT` of any large `LONGTEXT` column. Searching the sources for texts with equal beginnings was not built: a stored view hides its sources, so each read would scan the
 whole database, and still miss a text that the view computes.
 
@@ -95,8 +95,9 @@ of a plain evaluation decide. A database without row-level security pays one sma
 | Option | Result |
 | --- | --- |
 | Unlimited memory | Not built: a view could exhaust the member's server. |
-| `tmp_memory_table_size = 0` for each view that may be recursive (c2edac55) | Right, but a `GROUP BY` took 1.1 to 1.2 s in place of 0.04 to 0.09 s. |
-| First in memory with `tmp_disk_table_size = 1024`, which makes the move an error; after that error, on disk | Chosen. Only a view that needs a table on disk pays. |
+| `tmp_memory_table_size = 0` for each view that may be recursive (c2edac55) | It breaks `GROUP_CONCAT(DISTINCT ...)`, and a `GROUP BY` took 1.1 to 1.2 s in place of 0.04 to 0.09 s. |
+| First in memory with `tmp_disk_table_size = 1024`, which makes the move an error; after that error, on disk | [Wrong](bugs/mariadb-temporary-table-settings.md): the server can drop that error. |
+| First in memory; under `big_tables` once a read has had a table on disk | Chosen. Only a view that needs a table on disk pays. |
 
 **`DateStyle`.** A wrong guess was that the driver forces month before day. It sends only `ISO`, which keeps the order of `postgresql.conf` and hides that of the role and
 the database, and each later reload. So a direct connection is now replaced after a reload.

@@ -2,6 +2,7 @@ package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
@@ -157,6 +158,42 @@ class ServerExportTest extends ServerEngineFixture {
       Snapshot second = store.exportSnapshot(catalog, first, (_, _, _) -> {});
       assertThat(second.getRowCount()).isEqualTo(3);
       assertThat(second.getLayout().tables().getFirst().primaryKey()).isEmpty();
+    }
+  }
+
+  /** A plain refresh must wait for the export, and gives up here. */
+  @ParameterizedTest
+  @CsvSource({"refreshed, ''", "concurrent, CONCURRENTLY"})
+  void refreshesOfAMaterializedViewFailNoExport(String database, String option) throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            database,
+            "CREATE TABLE a (n INTEGER); CREATE MATERIALIZED VIEW m AS SELECT 1 AS n; CREATE UNIQUE INDEX ON m (n); INSERT INTO a VALUES "
+                + MANY_VALUES,
+            "tables: all");
+    String sql =
+        "SET lock_timeout = 500; DO 'BEGIN REFRESH MATERIALIZED VIEW %s m; EXCEPTION WHEN lock_not_available THEN END'"
+            .formatted(option);
+    try (SnapshotStore store = openStore()) {
+      SnapshotProgress writer = writeDuringExport(database, sql, 1000);
+      assertThat(store.exportSnapshot(catalog, null, writer).getRowCount()).isEqualTo(3001);
+    }
+  }
+
+  @Test
+  void longTextsAfterShortOnesFailNoExport() throws Exception {
+    assumeTrue(isPostgres());
+    String settings =
+        server
+            .createDatabase(
+                "long_texts",
+                "CREATE TABLE a AS SELECT n, repeat('x', CASE WHEN n > 20 THEN 10000 ELSE 1 END) AS x FROM generate_series(1, 600) AS n")
+            .replace("/long_texts", "/long_texts?maxResultBuffer=1M");
+    Catalog catalog = SqliteFixture.openCatalog(directory, settings + "tables: all");
+    try (SnapshotStore store = openStore()) {
+      assertThat(store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED).getRowCount())
+          .isEqualTo(600);
     }
   }
 

@@ -25,13 +25,16 @@ public record PublishedColumn(
 
   /** Returns the cell for a value that a {@code Cursor} read. */
   public @Nullable Object convertValue(@Nullable Object storedValue) {
-    Object value = storedValue == null ? null : convertOrReject(storedValue);
-    if (value == null || (!nullValues.isEmpty() && nullValues.contains(value))) {
-      return null;
-    }
+    Object value = convertWithoutRespelling(storedValue);
     return !spellings.isEmpty() && value instanceof String text
         ? spellings.getPublishedSpelling(text)
         : value;
+  }
+
+  /** Like {@link #convertValue}, before {@link #spellings} apply. */
+  public @Nullable Object convertWithoutRespelling(@Nullable Object storedValue) {
+    Object value = storedValue == null ? null : convertOrReject(storedValue);
+    return value == null || (!nullValues.isEmpty() && nullValues.contains(value)) ? null : value;
   }
 
   /** Returns null if {@code storedValue} is invalid for the column's type. */

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
  * A table or view as the database describes it.
  *
  * @param fromSql its text in a {@code FROM} clause
- * @param signature on a server, the result of {@code ServerSchemaReader.readSignature}
+ * @param signature on a server, the result of {@code Dialect.readSignature}
  */
 public record StoredTable(
     String name,

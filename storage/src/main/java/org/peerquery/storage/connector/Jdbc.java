@@ -17,31 +17,43 @@ public final class Jdbc {
 
   private Jdbc() {}
 
-  /** Returns all rows as text, with an empty string for NULL. */
+  /**
+   * Returns all rows as text, with an empty string for NULL. SQL without {@code parameters} is
+   * parsed anew each time, so that it can name the member's tables.
+   */
   public static List<String[]> queryRows(Connection connection, String sql, String... parameters)
       throws SQLException {
+    if (parameters.length == 0) {
+      try (Statement statement = connection.createStatement()) {
+        return readRows(statement.executeQuery(sql));
+      }
+    }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       setParameters(statement, parameters);
-      try (ResultSet results = statement.executeQuery()) {
-        List<String[]> rows = new ArrayList<>();
-        while (results.next()) {
-          String[] row = new String[results.getMetaData().getColumnCount()];
-          for (int index = 0; index < row.length; index++) {
-            row[index] = Objects.requireNonNullElse(results.getString(index + 1), "");
-          }
-          rows.add(row);
+      return readRows(statement.executeQuery());
+    }
+  }
+
+  private static List<String[]> readRows(ResultSet results) throws SQLException {
+    try (results) {
+      List<String[]> rows = new ArrayList<>();
+      while (results.next()) {
+        String[] row = new String[results.getMetaData().getColumnCount()];
+        for (int index = 0; index < row.length; index++) {
+          row[index] = Objects.requireNonNullElse(results.getString(index + 1), "");
         }
-        return rows;
+        rows.add(row);
       }
+      return rows;
     }
   }
 
   /** Implements {@link SqlReader#visitRows}. */
   public static void visitRows(Connection connection, String sql, SqlReader.RowVisitor visitor)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(FETCH_SIZE);
-      try (ResultSet results = statement.executeQuery()) {
+      try (ResultSet results = statement.executeQuery(sql)) {
         @Nullable String[] cells = new String[results.getMetaData().getColumnCount()];
         while (results.next()) {
           for (int index = 0; index < cells.length; index++) {

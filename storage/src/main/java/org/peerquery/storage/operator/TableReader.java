@@ -81,6 +81,16 @@ public final class TableReader {
     return tables;
   }
 
+  /** Returns whether {@code subquery} reads records that {@code source} can take part in naming. */
+  public static boolean readsRecordsFrom(
+      CompiledSubquery subquery, Schema schema, PublishedTable source) {
+    return schema.tables().stream()
+        .filter(table -> subquery.readsTable(table.index()))
+        .filter(table -> subquery.getUsedColumns(table.index()).get(table.columns().size()))
+        .flatMap(table -> RecordCursor.listSourceTables(schema, table).stream())
+        .anyMatch(table -> table.index() == source.index());
+  }
+
   /** Passes each row whose whole key or record is read to {@code monitor}. */
   public void setNormalFormMonitor(NormalFormMonitor monitor) {
     normalFormMonitor = monitor;

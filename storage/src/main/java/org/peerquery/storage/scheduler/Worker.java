@@ -569,14 +569,15 @@ public final class Worker implements AutoCloseable {
   /** After a failure, the next snapshot has a schema with the current spellings. */
   private void verifySpellings(CompiledSubquery subquery, TableReader reader, WorkBudget attempt)
       throws SQLException {
-    List<PublishedTable> tables = getSchema().tables();
-    for (int index = 0; index < tables.size(); index++) {
-      PublishedTable table = tables.get(index);
-      if (table.spellingChecks().isEmpty() || !subquery.readsTable(index)) {
+    for (PublishedTable table : getSchema().tables()) {
+      if (table.spellingChecks().isEmpty()) {
         continue;
       }
-      BitSet columns = reader.getReadColumns(index);
-      boolean readsRecord = columns.get(table.columns().size());
+      boolean readsRecord = TableReader.readsRecordsFrom(subquery, getSchema(), table);
+      if (!readsRecord && !subquery.readsTable(table.index())) {
+        continue;
+      }
+      BitSet columns = readsRecord ? new BitSet() : reader.getReadColumns(table.index());
       if (!table.isVolatile() && (session.isEmbedded() || session.findVersion() != null)) {
         attempt.setSharedWorkDeadline(Deadline.afterMillis(SPELLING_CHECK_TIMEOUT_MILLIS));
       }

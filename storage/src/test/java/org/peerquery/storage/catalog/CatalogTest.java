@@ -36,6 +36,17 @@ class CatalogTest {
   @TempDir Path directory;
 
   @Test
+  void fileInAnotherEncodingIsDescribedAgain() throws Exception {
+    String sql = "CREATE TABLE place (name TEXT); CREATE INDEX by_name ON place (name)";
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    Files.delete(directory.resolve("catalog.db"));
+    Catalog reopened =
+        createCatalog(directory, "PRAGMA encoding = 'UTF-16le'; " + sql, "tables: all");
+    catalog.refreshLayout();
+    assertThat(catalog.getSchema().tables()).isEqualTo(reopened.getSchema().tables());
+  }
+
+  @Test
   void classifiesColumnsByOverrideThenForeignKeyThenName() throws Exception {
     Catalog catalog =
         createCatalog(

@@ -12,9 +12,11 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Session;
 
 /**
  * The variables of one MariaDB or MySQL connection. It reads as a new session of its account does,
@@ -77,29 +79,31 @@ final class MariaDbSettings {
           "NO_ZERO_IN_DATE",
           "TRADITIONAL");
 
-  /**
-   * Variables for one statement of MariaDB, under which it is exact or fails with {@code
-   * errorCode}.
-   */
+  /** A duplicate filter of {@code GROUP_CONCAT} that exceeds this memory misjudges duplicates. */
+  private static final long VIEW_TABLE_BYTES = 32 << 20;
+
+  private static final int OUT_OF_SORT_MEMORY_ERROR = 1038;
+
+  /** MySQL sorts each selected JSON value within its buffer, which it allocates as needed. */
+  private static final String LARGE_SORT_BUFFER_HINT =
+      "/*+ SET_VAR(sort_buffer_size = 268435456) */";
+
+  private static final Pattern VISIBLE_RECURSION_WITHOUT_DISTINCT =
+      Pattern.compile("(?is)(?!.*\\bdistinct\\b).*\\brecursive\\b.*");
+
+  /** What a source is read under until that has failed for it. */
   private enum StatementSetting {
+    /** Temporary tables start in memory. The read is repeated if one was on disk. */
+    TABLES_IN_MEMORY,
+
     /**
-     * Keeps temporary tables in memory, and fails if one moves to disk. The limit on disk allows
-     * one page of up to 255 rows, and a table that exceeds this memory has at least 512.
+     * MariaDB compares whole keys, and fails if their declared length does not fit the buffer. Two
+     * keys of a {@code MEDIUMTEXT} must not fit, since a sort with {@code LIMIT} would pad each.
      */
-    TABLES_IN_MEMORY(
-        "tmp_memory_table_size = 33554432, max_heap_table_size = 33554432, tmp_disk_table_size = 1024",
-        1114),
+    WHOLE_SORT_KEYS,
 
-    /** Compares whole keys, and fails if their declared length exceeds a 15th of the buffer. */
-    WHOLE_SORT_KEYS("max_sort_length = 8388608, sort_buffer_size = 33554432", 1038);
-
-    private final String assignmentsSql;
-    private final int errorCode;
-
-    StatementSetting(String assignmentsSql, int errorCode) {
-      this.assignmentsSql = assignmentsSql;
-      this.errorCode = errorCode;
-    }
+    /** MySQL has the session's sort buffer. */
+    DEFAULT_SORT_BUFFER
   }
 
   private record FailedSetting(String url, String fromSql, StatementSetting setting) {}
@@ -114,6 +118,9 @@ final class MariaDbSettings {
   private SourceKind currentKind = SourceKind.TABLE;
   private Set<StatementSetting> lastSettings = Set.of();
 
+  /** The count of the session's temporary tables on disk before the last read in memory. */
+  private String diskTableCount = "";
+
   /** Configures the new {@code connection}. */
   MariaDbSettings(Connection connection, String url) throws SQLException {
     this.url = url;
@@ -121,7 +128,12 @@ final class MariaDbSettings {
         Stream.of(
                 PINNED_VALUES.keySet(),
                 HONOURED_NAMES,
-                List.of("max_sort_length", "sort_buffer_size", "tmp_memory_table_size"))
+                List.of(
+                    "max_sort_length",
+                    "sort_buffer_size",
+                    "tmp_memory_table_size",
+                    "max_heap_table_size",
+                    "big_tables"))
             .flatMap(Collection::stream)
             .collect(Collectors.joining("', '", "'", "'"));
     // It would apply to SHOW too.
@@ -183,42 +195,76 @@ final class MariaDbSettings {
     StringJoiner sql = new StringJoiner(", ", "SET ", "");
     sql.add(formatMinimum("max_sort_length", isView ? VIEW_SORT_KEY_BYTES : 0));
     sql.add(formatMinimum("sort_buffer_size", isView ? VIEW_SORT_BUFFER_BYTES : 0));
-    String memoryBytes = loginValues.get("tmp_memory_table_size");
-    if (memoryBytes != null) {
-      sql.add("tmp_memory_table_size = " + (kind == SourceKind.RECURSIVE_VIEW ? "0" : memoryBytes));
+    if (loginValues.containsKey("tmp_memory_table_size")) {
+      sql.add(formatMinimum("tmp_memory_table_size", isView ? VIEW_TABLE_BYTES : 0));
+      sql.add(formatMinimum("max_heap_table_size", isView ? VIEW_TABLE_BYTES : 0));
+    }
+    if (hasBigTables()) {
+      sql.add("big_tables = " + (kind == SourceKind.RECURSIVE_VIEW ? 1 : 0));
     }
     Jdbc.executeSql(connection, sql.toString());
     currentKind = kind;
   }
 
-  /** A view is read under each {@link StatementSetting} until that has failed for it. */
-  String formatRead(String fromSql, String sql) {
+  /** That variable creates each temporary table on disk, and changes no other limit. */
+  private boolean hasBigTables() {
+    return isMariaDb && loginValues.containsKey("big_tables");
+  }
+
+  /** See {@link Dialect#formatRead}. */
+  String formatRead(Connection connection, ReadTarget target, String sql) throws SQLException {
     lastSettings = EnumSet.noneOf(StatementSetting.class);
-    if (isMariaDb && currentKind != SourceKind.TABLE) {
-      lastSettings.add(StatementSetting.WHOLE_SORT_KEYS);
+    if (!isMariaDb) {
+      return enableSetting(target, StatementSetting.DEFAULT_SORT_BUFFER)
+          ? sql
+          : sql.replaceFirst("^SELECT", "SELECT " + LARGE_SORT_BUFFER_HINT);
     }
-    if (currentKind == SourceKind.RECURSIVE_VIEW
-        && loginValues.containsKey("tmp_memory_table_size")) {
-      lastSettings.add(StatementSetting.TABLES_IN_MEMORY);
+    StringJoiner assignments = new StringJoiner(", ", "SET STATEMENT ", " FOR ").setEmptyValue("");
+    if (currentKind != SourceKind.TABLE
+        && enableSetting(target, StatementSetting.WHOLE_SORT_KEYS)) {
+      assignments.add("max_sort_length = 8388608, sort_buffer_size = " + VIEW_SORT_BUFFER_BYTES);
     }
-    lastSettings.removeIf(
-        setting -> FAILED_SETTINGS.contains(new FailedSetting(url, fromSql, setting)));
-    return lastSettings.isEmpty()
-        ? sql
-        : lastSettings.stream()
-            .map(setting -> setting.assignmentsSql)
-            .collect(Collectors.joining(", ", "SET STATEMENT ", " FOR " + sql));
+    if (!hasBigTables()) {
+      if (VISIBLE_RECURSION_WITHOUT_DISTINCT.matcher(target.fromSql()).matches()) {
+        assignments.add("tmp_memory_table_size = 0");
+      }
+    } else if (currentKind == SourceKind.RECURSIVE_VIEW
+        && target.isRepeatable()
+        && enableSetting(target, StatementSetting.TABLES_IN_MEMORY)) {
+      assignments.add("big_tables = 0");
+      diskTableCount = readDiskTableCount(connection);
+    }
+    return assignments + sql;
+  }
+
+  private boolean enableSetting(ReadTarget target, StatementSetting setting) {
+    return !FAILED_SETTINGS.contains(new FailedSetting(url, target.fromSql(), setting))
+        && lastSettings.add(setting);
+  }
+
+  /** Throws if the read that has just ended may have moved a temporary table to disk. */
+  void checkTemporaryTables(Connection connection, String fromSql) throws SQLException {
+    if (lastSettings.contains(StatementSetting.TABLES_IN_MEMORY)
+        && !readDiskTableCount(connection).equals(diskTableCount)) {
+      FAILED_SETTINGS.add(new FailedSetting(url, fromSql, StatementSetting.TABLES_IN_MEMORY));
+      throw new Session.RewrittenException();
+    }
+  }
+
+  private static String readDiskTableCount(Connection connection) throws SQLException {
+    return Jdbc.queryRows(connection, "SHOW SESSION STATUS LIKE 'Created_tmp_disk_tables'")
+        .getFirst()[1];
   }
 
   /** See {@link Dialect#recordFailedRead}. */
   boolean recordFailedRead(String fromSql, SQLException failure) {
-    for (StatementSetting setting : lastSettings) {
-      if (setting.errorCode == failure.getErrorCode()) {
-        FAILED_SETTINGS.add(new FailedSetting(url, fromSql, setting));
-        return true;
-      }
+    StatementSetting setting =
+        isMariaDb ? StatementSetting.WHOLE_SORT_KEYS : StatementSetting.DEFAULT_SORT_BUFFER;
+    if (failure.getErrorCode() != OUT_OF_SORT_MEMORY_ERROR || !lastSettings.contains(setting)) {
+      return false;
     }
-    return false;
+    FAILED_SETTINGS.add(new FailedSetting(url, fromSql, setting));
+    return true;
   }
 
   private String formatMinimum(String name, long minimum) {

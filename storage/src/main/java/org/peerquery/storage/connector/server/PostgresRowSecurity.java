@@ -15,6 +15,10 @@ import org.peerquery.storage.connector.Jdbc;
 final class PostgresRowSecurity {
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
 
+  /** Tests whether the lower-case text {@code sql} has {@code name} as a word. */
+  static final String NAME_OCCURS_SQL =
+      "CASE WHEN strpos(sql, replace(lower(name), '\"', '\"\"')) > 0 THEN name !~ '^[A-Za-z0-9_]+$' OR sql ~ ('(^|[^a-z0-9_])' || lower(name) || '($|[^a-z0-9_])') ELSE false END";
+
   /** Selects the tables of {@code access (relation, reader)} that hide all rows from that role. */
   private static final String DENIED_ACCESS_SQL =
       """
@@ -67,7 +71,7 @@ final class PostgresRowSecurity {
           SELECT DISTINCT oid, reader FROM code JOIN object ON kind = 'table' AND ((in_function AND %1$s) OR %2$s))
       """
           .formatted(
-              "CASE WHEN strpos(sql, replace(lower(name), '\"', '\"\"')) > 0 THEN name !~ '^[A-Za-z0-9_]+$' OR sql ~ ('(^|[^a-z0-9_])' || lower(name) || '($|[^a-z0-9_])') ELSE false END",
+              NAME_OCCURS_SQL,
               "(sql ~ '(query|table|schema|database)_to_xml' OR (in_function AND sql ~ 'execute'))");
 
   /** The last column is 1 if a function can catch or prevent the error of {@link #findRefusal}. */

@@ -211,10 +211,10 @@ final class ProbeBatch {
     PublishedColumn column = statement.table.columns().get(target.column);
     TreeMap<Object, List<@Nullable Object[]>> rowsByValue = new TreeMap<>(Values::compareValues);
     for (@Nullable Object[] row : rows) {
-      // Prefixes and ranges of text are those of its stored spellings.
+      // Prefixes and ranges of text are those of its stored spellings, and keys precede respelling.
       Object value =
           target.hasKeys || column.type() != ValueType.TEXT
-              ? column.convertValue(row[target.column])
+              ? column.convertWithoutRespelling(row[target.column])
               : row[target.column] instanceof String text ? text : null;
       if (value != null) {
         rowsByValue.computeIfAbsent(value, _ -> new ArrayList<>(1)).add(row);

@@ -34,7 +34,7 @@ final class ServerConnector {
     this.config = config;
     String url = config.database().location();
     if (url.startsWith("jdbc:postgresql:")) {
-      dialect = new PostgresDialect();
+      dialect = new PostgresDialect(url);
     } else if (config.database().isMariaDb()) {
       dialect = new MariaDbDialect(url);
     } else {

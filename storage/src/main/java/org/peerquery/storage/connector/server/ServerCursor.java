@@ -38,7 +38,7 @@ final class ServerCursor implements Cursor {
   private final List<StoredColumn> resultColumns;
   private final ReadSet.@Nullable Read read;
   private final Dialect dialect;
-  private final String fromSql;
+  private final ReadTarget target;
   private final int[] resultIndexes;
   private final @Nullable Object[] values;
   private @Nullable FileChannel spoolFile;
@@ -50,6 +50,7 @@ final class ServerCursor implements Cursor {
   ServerCursor(
       PreparedStatement statement,
       PublishedTable table,
+      ReadTarget target,
       BitSet columns,
       Dialect dialect,
       ReadSet.@Nullable Read read)
@@ -57,8 +58,8 @@ final class ServerCursor implements Cursor {
     this.statement = statement;
     this.read = read;
     this.dialect = dialect;
-    this.fromSql = table.fromSql();
-    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, dialect.getMaxFetchSize()));
+    this.target = target;
+    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, dialect.getMaxFetchSize(target)));
     this.results = statement.executeQuery();
     this.resultColumns = columns.stream().mapToObj(table::getStoredColumn).toList();
     this.resultIndexes = PublishedTable.mapResultIndexes(columns);
@@ -80,7 +81,7 @@ final class ServerCursor implements Cursor {
     if (streaming && rowLength > maxRowLength) {
       maxRowLength = rowLength;
       results.setFetchSize(
-          Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, dialect.getMaxFetchSize()));
+          Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, dialect.getMaxFetchSize(target)));
     }
     return streaming;
   }
@@ -145,7 +146,7 @@ final class ServerCursor implements Cursor {
         } catch (SQLException e) {
           throw translateFailure(e);
         }
-        dialect.checkWarnings(statement.getConnection(), fromSql);
+        dialect.checkWarnings(statement.getConnection(), target.fromSql());
       }
       if (spoolFile != null) {
         spoolFile.close();
@@ -164,7 +165,7 @@ final class ServerCursor implements Cursor {
     }
     if (!hasRow) {
       streaming = false;
-      dialect.checkWarnings(statement.getConnection(), fromSql);
+      dialect.checkWarnings(statement.getConnection(), target.fromSql());
     } else if (read != null) {
       read.addRowHash(results.getLong(Math.max(1, values.length) + 1));
     }
@@ -173,7 +174,7 @@ final class ServerCursor implements Cursor {
 
   /** Rows may have been used, so the reader must start again. */
   private SQLException translateFailure(SQLException failure) {
-    return dialect.recordFailedRead(fromSql, failure)
+    return dialect.recordFailedRead(target, failure)
         ? (SQLException) new Session.RewrittenException().initCause(failure)
         : failure;
   }

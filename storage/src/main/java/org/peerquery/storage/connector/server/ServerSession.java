@@ -53,6 +53,13 @@ public final class ServerSession implements Session {
   /** By URL, how often a table differed from its description. It is a part of the schema's hash. */
   private static final Map<String, AtomicLong> MISMATCH_COUNTS = new ConcurrentHashMap<>();
 
+  /** A table whose reads keep failing has the schema described again at most this often. */
+  private static final long FAILED_READ_INTERVAL_MILLIS = 3000;
+
+  /** The end of that interval, by URL and {@code fromSql}. */
+  private static final Map<List<String>, Deadline> FAILED_READ_EXPIRIES = new ConcurrentHashMap<>();
+
+  private final String url;
   private final AtomicLong mismatchCount;
   private final ServerConnector connector;
   private final Dialect dialect;
@@ -79,6 +86,9 @@ public final class ServerSession implements Session {
 
   private long transactionId;
   private boolean isHeld;
+
+  /** Whether {@link #prepareScans} prepared the open snapshot. */
+  private boolean isScanning;
 
   /** The state id that a change token gives the open transaction, or 0. */
   private long tokenStateId;
@@ -109,8 +119,8 @@ public final class ServerSession implements Session {
     this.connector = new ServerConnector(config);
     this.dialect = connector.getDialect();
     this.watch = watch;
-    this.mismatchCount =
-        MISMATCH_COUNTS.computeIfAbsent(config.database().location(), _ -> new AtomicLong());
+    this.url = config.database().location();
+    this.mismatchCount = MISMATCH_COUNTS.computeIfAbsent(url, _ -> new AtomicLong());
   }
 
   /**
@@ -140,6 +150,7 @@ public final class ServerSession implements Session {
     }
     ServerConnection current = connection != null ? connection : openConnection();
     isReadingRows = false;
+    isScanning = false;
     preparedTablesByIndex.clear();
     refreshStaleDigest();
     hasUnvalidatedRows = false;
@@ -242,7 +253,7 @@ public final class ServerSession implements Session {
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
     restartTransaction();
-    dialect.lockSchema(getConnection());
+    dialect.beginDescription(getConnection());
     List<String[]> tableRows = readDigest();
     isReadingRows = true;
     hasUnvalidatedRows = true;
@@ -276,6 +287,11 @@ public final class ServerSession implements Session {
     boolean needsChecksums = tables.size() > 1 && !tables.stream().allMatch(dialect::hasSnapshots);
     isReadingRows &= !needsChecksums;
     prepareTables(tables);
+    isScanning = true;
+    // A table that is replaced before its scan would invalidate all earlier scans.
+    for (PublishedTable table : tables) {
+      checkColumns(table);
+    }
     if (needsChecksums && readSet != null) {
       readSet.readInitialChecksums(tables, this::prepareStatement);
     }
@@ -478,30 +494,39 @@ public final class ServerSession implements Session {
       select += ", " + rowHash;
       read = readSet.addRead(table, columns, rowHash, sql);
     }
-    String query = select + source;
+    ReadTarget target =
+        new ReadTarget(
+            table.fromSql(),
+            table.isVolatile() && sql.clauses().startsWith(" WHERE ") ? sql.probe().column() : -1,
+            /* isRepeatable= */ !isHeld && !isScanning);
     while (true) {
       try {
-        lastCursor = createCursor(table, columns, query, parameters, read);
+        // On failure the statement holds no result, and is only garbage.
+        PreparedStatement statement =
+            prepareStatement(
+                dialect.formatRead(getConnection(), target, select + source), parameters);
+        lastCursor = new ServerCursor(statement, table, target, columns, dialect, read);
         return lastCursor;
       } catch (SQLException e) {
-        if (!dialect.recordFailedRead(table.fromSql(), e)) {
+        if (!dialect.recordFailedRead(target, e)) {
+          reportFailedRead(table, e);
           throw e;
+        }
+        if (dialect.abortsTransactionOnError()) {
+          throw (SQLException) new RewrittenException().initCause(e);
         }
       }
     }
   }
 
-  /** On failure the statement holds no result, and is only garbage. */
-  private ServerCursor createCursor(
-      PublishedTable table,
-      BitSet columns,
-      String query,
-      List<@Nullable Object> parameters,
-      ReadSet.@Nullable Read read)
-      throws SQLException {
-    PreparedStatement statement =
-        prepareStatement(dialect.formatRead(table.fromSql(), query), parameters);
-    return new ServerCursor(statement, table, columns, dialect, read);
+  /** The SQL of a read can name a collation or an operator that a migration has changed. */
+  private void reportFailedRead(PublishedTable table, SQLException failure) {
+    List<String> key = List.of(url, table.fromSql());
+    Deadline expiry = FAILED_READ_EXPIRIES.get(key);
+    if (ServerSchemaReader.isDefinitionError(failure) && (expiry == null || expiry.isExpired())) {
+      FAILED_READ_EXPIRIES.put(key, Deadline.afterMillis(FAILED_READ_INTERVAL_MILLIS));
+      reportMismatch();
+    }
   }
 
   private void spoolLastCursor() throws SQLException {
@@ -536,7 +561,9 @@ public final class ServerSession implements Session {
         List.of(table),
         () -> {
           long startNanos = System.nanoTime();
-          if (!ServerSchemaReader.readSignature(getConnection(), table.fromSql())
+          boolean hasSources = ServerSchemaReader.hasSources(table.signature());
+          if (!dialect
+              .readSignature(getConnection(), table.fromSql(), hasSources)
               .equals(table.signature())) {
             reportMismatch();
             throw new RewrittenException();
@@ -567,7 +594,7 @@ public final class ServerSession implements Session {
 
   private PreparedStatement prepareStatement(String sql, List<@Nullable Object> parameters)
       throws SQLException {
-    PreparedStatement statement = getConnection().prepareStatement(sql);
+    PreparedStatement statement = dialect.prepareRead(getConnection(), sql);
     int index = 1;
     for (Object parameter : parameters) {
       if (parameter instanceof Number || parameter instanceof byte[]) {

@@ -201,7 +201,7 @@ public final class SqliteFileWatch implements StateWatch {
     Observation previous = last;
     last = null;
     Instant now = Instant.now();
-    Observation observation = readObservation(previous, now);
+    Observation observation = readObservation(previous, now, readDatabaseStatus());
     boolean mayBeAnotherWriter =
         previous != null
             && !Objects.equals(previous.database(), observation.database())
@@ -228,14 +228,17 @@ public final class SqliteFileWatch implements StateWatch {
     return true;
   }
 
-  private Observation readObservation(@Nullable Observation previous, Instant now)
-      throws IOException {
-    FileStatus database = readDatabaseStatus();
+  /** {@code database} was read after {@code now}. */
+  synchronized Observation readObservation(
+      @Nullable Observation previous, Instant now, FileStatus database) throws IOException {
     OpenFile opened = openFile(database);
     boolean isLocked = opened.locks != null && opened.locks.excludesReaders();
     LogStatus log = readLogStatus(database, /* retryCount= */ 0);
+    // A checkpoint since the first status can have moved a commit out of the log.
+    boolean isConsistent = log != null || database.equals(readDatabaseStatus());
     Version version = previous == null ? null : previous.version();
     if (previous != null
+        && isConsistent
         && version != null
         && Objects.equals(version.database(), database)
         && Objects.equals(version.log(), log)) {
@@ -246,7 +249,8 @@ public final class SqliteFileWatch implements StateWatch {
     }
     opened.content.seek(READ_VERSION_OFFSET);
     boolean isWal = log != null || opened.content.read() == WAL_READ_VERSION;
-    boolean hasVersion = opened.locks != null && database.isStableAt(now, opened.hasExactTimes);
+    boolean hasVersion =
+        isConsistent && opened.locks != null && database.isStableAt(now, opened.hasExactTimes);
     return new Observation(
         database,
         hasVersion ? new Version(Session.createStateId(), database, log) : null,

@@ -74,13 +74,13 @@ final class SqliteSession implements AutoCloseable {
     this.mode = mode;
   }
 
-  /** Opens the connection and its only snapshot, and returns a hash of the schema. */
+  /** Opens the connection and its only snapshot, and returns a hash of the schema and encoding. */
   long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     this.interruption = interruption;
     openConnection();
     Objects.requireNonNull(versionStatement).executeQuery(NO_PARAMETERS);
     utf8 = Jdbc.queryColumn(getConnection(), "PRAGMA encoding").contains("UTF-8");
-    return Jdbc.hashRows(getConnection(), "SELECT sql FROM sqlite_schema");
+    return Jdbc.hashRows(getConnection(), "SELECT sql FROM sqlite_schema") + (utf8 ? 0 : 1);
   }
 
   boolean isOpen() {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -103,6 +104,18 @@ class WalVersionTest {
       Files.setLastModifiedTime(log, time);
       assertThat(versions).noneMatch(this::isCurrent);
     }
+  }
+
+  @Test
+  void checkpointDuringACheckHidesNoCommit() throws Exception {
+    Jdbc.executeSql(writer, "PRAGMA wal_checkpoint(TRUNCATE)");
+    Version version = readCurrentVersion();
+    Jdbc.executeSql(writer, "CREATE TABLE added AS SELECT zeroblob(100000)");
+    FileStatus beforeCheckpoint = watch.readDatabaseStatus();
+    Jdbc.executeSql(writer, "PRAGMA wal_checkpoint(TRUNCATE)");
+    SqliteFileWatch.Observation previous =
+        new SqliteFileWatch.Observation(beforeCheckpoint, version, true, false, false, true);
+    assertThat(watch.readObservation(previous, Instant.now(), beforeCheckpoint).version()).isNull();
   }
 
   @Test
