@@ -13,5 +13,5 @@
 - **Test.** `RetainedLayoutTest`. `eachRowFollowsFromTheCurrentMeaningOfEachMapping` draws renames, repairs, filters, swapped columns, scopes, code rows and defaults, and compares with `MeaningModel`. 30 seeds passed.
   It and five other tests there fail without the fix. `refusesAConflictWithTheLastIntactRulesOfABrokenMapping` now closes its cycle with a new mapping, because the edit that it made before ends the link.
 - **Scripts.** `repaired_mapping_passes_suppressed_rows.py`, `repaired_mapping_reads_old_column.py`, `layout_change_stops_all_queries.py`, `upgrade_cannot_load_saved_graph.py`,
-  `new_code_row_ignored_behind_changed_layout.py`, `edit_ignored_behind_changed_layout.py` and `reach_denies_rows_behind_changed_layout.py` exit with 0, with their variants. So does `column_rename_uncovers_network.py`.
+  `new_code_row_ignored_behind_changed_layout.py`, `edit_ignored_behind_changed_layout.py`, `link_hides_ignored_edit.py` and `reach_denies_rows_behind_changed_layout.py` exit with 0, with their variants. So does `column_rename_uncovers_network.py`.
 - **Cost.** A new mapping, or an edit that is more than a rename, relays nothing through the earlier layout, so its answers are `partial` until the broken mapping is repaired. Each intact mapping at a link is parsed once more; this was not timed.

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * the state of both ends before the break: their layouts, and their mappings with the layouts that
  * those last fitted. {@link BaselineFinder} reads those. Used once.
  */
-final class HistoryCompactor {
+public final class HistoryCompactor {
   private final long firstVersion;
   private final Map<Change.Key, List<Revision>> histories;
 
@@ -28,6 +28,11 @@ final class HistoryCompactor {
         revisions.stream()
             .filter(revision -> revision.version() <= firstVersion)
             .collect(Collectors.groupingBy(revision -> revision.change().getKey()));
+  }
+
+  /** Lists the revisions in force, and the earlier ones that give broken mappings their meaning. */
+  public static List<Revision> listNeededRevisions(RegistryState state) {
+    return dropHistory(state.createWholeDelta().revisions(), state.getVersion());
   }
 
   /** The result does not depend on earlier calls with a lower {@code firstVersion}. */

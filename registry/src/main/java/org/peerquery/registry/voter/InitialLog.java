@@ -19,6 +19,7 @@ import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.DeferredMappings;
+import org.peerquery.registry.state.HistoryCompactor;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RegistryState;
@@ -123,7 +124,7 @@ public final class InitialLog {
     int gap = Math.toIntExact(RESTART_GAP * gapCount);
     long version = state.getVersion() + gap;
     List<Revision> revisions = new ArrayList<>();
-    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
+    for (Revision revision : HistoryCompactor.listNeededRevisions(state)) {
       if (revision.change() instanceof Change.MemberChange change && change.member() != null) {
         Member member =
             RoleValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));

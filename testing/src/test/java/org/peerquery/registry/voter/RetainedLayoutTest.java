@@ -31,6 +31,7 @@ import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.GraphCompiler;
+import org.peerquery.registry.state.HistoryCompactor;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Member;
 
@@ -195,6 +196,19 @@ final class RetainedLayoutTest {
     Answer answer = askForRows("c", "SELECT title FROM item WHERE title LIKE '% 0'");
     assertThat(listFirstCells(answer)).containsExactlyInAnyOrder("b 0", "c 0");
     assertThat(answer.unreached()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void recoveryKeepsTheMeaningOfABrokenMapping() {
+    List.of("a", "b").forEach(name -> renameTitle(name, "title"));
+    saveLink(new Link("a", "b", 0));
+    renameTitle("a", "caption");
+    state =
+        RegistryState.createInitial(
+            state.getVersion() + 1_000, HistoryCompactor.listNeededRevisions(state));
+    compactedState = state;
+    renameTitle("a", "title");
+    assertThat(compileGraph().brokenMappings()).isEmpty();
   }
 
   @Test
