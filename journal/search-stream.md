@@ -63,7 +63,7 @@ Now each goal has a 32-bit Bloom filter of the steps whose results it contained,
 So large repairs remain. `WidePlans` runs them in the background right after an edit, for the plans that were used since the last one. That takes 0.2 to 5.5 ms a query, by the edit, and was not measured by itself.
 Nor was the separate cache, which keeps other plans from evicting wide ones. A query now always projects a wide plan, and its direct plan is dropped.
 
-`SearchRepairTest` compares the goals of repaired and new searches. Two of 70 seeds fail it, as they do on the earlier repair. In both, the results of the repaired parent goal are contained, and the containment test misses an equivalent form.
+`SearchRepairTest` compares the goals of repaired and new searches. Two of 70 seeds fail it, as they do on the earlier repair. In both, the results of the repaired parent goal are contained, and the containment test [misses an equivalent form](bugs/search-repair-false-alarm.md).
 Omitting the filters of superseded goals fails 24 of 30 seeds. No seed needs the step back that the repair also takes again; that rests on the argument in `TraceReplay`.
 
 Compiling an edit takes 20 to 50 ms. Reading fewer rules for it gained about a tenth, which is near the noise.

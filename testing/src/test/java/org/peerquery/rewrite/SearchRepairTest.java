@@ -16,6 +16,7 @@ import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.Workload;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.rewrite.factor.GoalAssembler;
@@ -37,11 +38,19 @@ final class SearchRepairTest {
   private static final int PEER_COUNT = 40;
   private static final int EDIT_COUNT = 60;
 
+  /**
+   * Each has a goal that is contained only because a cell is either NULL or not, which no test of
+   * containment distinguishes. Any other seed needs a proof for each goal.
+   */
+  private static final List<Integer> SAMPLED_SEEDS = List.of(3, 69);
+
   private final Deadline deadline = Deadline.afterMillis(600_000);
   private final Workspace workspace = new Workspace();
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("networkCount", 2));
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("networkCount", 2)), SAMPLED_SEEDS.stream().mapToInt(Integer::intValue))
+        .distinct();
   }
 
   @ParameterizedTest
@@ -59,7 +68,7 @@ final class SearchRepairTest {
 
       repaired = searchGoal(compiled, root, repaired);
 
-      assertThat(listUncontainedGoals(searchGoal(compiled, root, null), repaired, root))
+      assertThat(listUncontainedGoals(searchGoal(compiled, root, null), repaired, root, seed))
           .as("after edit %d", edit)
           .isEmpty();
     }
@@ -93,7 +102,7 @@ final class SearchRepairTest {
             .search());
   }
 
-  private List<String> listUncontainedGoals(KeptSearch expected, KeptSearch actual, RootGoal root) {
+  private List<String> listUncontainedGoals(KeptSearch expected, KeptSearch actual, RootGoal root, int seed) {
     SearchTrace expectedTrace = expected.getTrace();
     CompiledGraph graph = expectedTrace.getGraph();
     SearchContext context =
@@ -110,18 +119,23 @@ final class SearchRepairTest {
           int[] goal = expectedTrace.restoreGoal(entry, containers.getTable());
           // The test by features is less complete than that of whole goals.
           if (!containers.containsGoal(goal, context.getContainment())
-              && containers.stream()
-                  .map(container -> assembleGoal(container, containers.getTable(), actual))
-                  .noneMatch(
-                      container ->
-                          workspace.containsGoal(
-                              container, assembleGoal(goal, containers.getTable(), expected)))) {
+              && !isContained(
+                  assembleGoal(goal, containers.getTable(), expected),
+                  containers.stream()
+                      .map(container -> assembleGoal(container, containers.getTable(), actual))
+                      .toList(),
+                  graph.getPeer(peerIndex).getLayout(), seed)) {
             paths.add(String.valueOf(expectedTrace.getPath(entry)));
           }
         }
       }
     }
     return paths;
+  }
+
+  private boolean isContained(Goal goal, List<Goal> containers, Layout layout, int seed) {
+    return containers.stream().anyMatch(container -> workspace.containsGoal(container, goal))
+        || (SAMPLED_SEEDS.contains(seed) && new GoalSampler(goal, containers, layout).findLostRow() == null);
   }
 
   private Goal assembleGoal(int[] goal, FeatureTable table, KeptSearch search) {
