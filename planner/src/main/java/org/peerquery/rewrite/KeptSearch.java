@@ -1,8 +1,10 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +18,16 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.record.RecordPlan;
 import org.peerquery.rewrite.factor.CellSource;
 import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.feature.ColumnSelection;
+import org.peerquery.rewrite.feature.FeatureTable;
+import org.peerquery.rewrite.feature.NodeGoals;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.search.RewritingSearch;
 import org.peerquery.rewrite.search.SearchContext;
 import org.peerquery.rewrite.search.SearchTrace;
 import org.peerquery.rewrite.term.WorkMeter;
@@ -62,6 +68,7 @@ final class KeptSearch implements LazySubquery.Screen {
   private final AtomicLong memberBytes = new AtomicLong();
   private volatile Runnable growthListener = () -> {};
   private boolean isRepairable;
+  private boolean isExhaustive;
   private boolean hasPlannedLimit;
 
   KeptSearch(SearchTrace trace, int columnCount, BitSet strictColumns) {
@@ -99,6 +106,65 @@ final class KeptSearch implements LazySubquery.Screen {
 
   boolean isRepairable() {
     return isRepairable && lateLimitedPeers.isEmpty();
+  }
+
+  void setExhaustive(boolean exhaustive) {
+    isExhaustive = exhaustive;
+  }
+
+  /** Returns whether no limit had left out a goal when the plan was published. */
+  boolean isExhaustive() {
+    return isExhaustive;
+  }
+
+  /**
+   * Returns the gaps that broken mappings leave in a result of {@link #selectColumns}, or null if
+   * finding them times out.
+   */
+  @Nullable PlanGaps findLayoutGaps() {
+    PlanGaps gaps = new PlanGaps(trace.getGraph());
+    if (trace.getGraph().getGraph().brokenMappings().isEmpty()) {
+      return gaps;
+    }
+    SearchContext context = acquireContext();
+    try {
+      for (CompiledGraph.Edge edge : trace.getGraph().getEdges()) {
+        if (edge.kind() == CompiledGraph.Kind.BROKEN) {
+          addLayoutGaps(edge, context, gaps);
+        }
+      }
+    } catch (WorkMeter.DeadlineException e) {
+      return null;
+    }
+    contextSlot.putContext(context);
+    return gaps;
+  }
+
+  /** Adds a gap for each goal that the broken rules of {@code edge} could give a row. */
+  private void addLayoutGaps(CompiledGraph.Edge edge, SearchContext context, PlanGaps gaps) {
+    SubqueryBuilder.Origin origin = new SubqueryBuilder.Origin(edge.target(), edge);
+    FeatureTable table = context.getTable(edge.target());
+    List<Integer> goalIndexes =
+        Arrays.stream(trace.listGoalIndexes(edge.target()))
+            .filter(goalIndex -> trace.isKept(trace.getEntry(edge.target(), goalIndex)))
+            .boxed()
+            .sorted(Comparator.comparingInt(goalIndex -> origin.getDepth(trace, goalIndex)))
+            .toList();
+    for (int goalIndex : goalIndexes) {
+      NodeGoals goals = origin.readGoals(trace, new int[] {goalIndex}, selection, context);
+      goals.removeUnreadSlots(context.getWorkspace());
+      if (goals.findSkippedSource() != NodeGoals.NONE
+          || Arrays.stream(goals.restoreGoals(table))
+              .anyMatch(
+                  goal ->
+                      RewritingSearch.readsAffectedTable(
+                          trace.getGraph(), table.toFactoredGoal(goal), edge))) {
+        gaps.addGap(
+            edge.source().getPeerIndex(),
+            origin.getPath(trace, goalIndex),
+            UnreachedReason.LAYOUT_CHANGED);
+      }
+    }
   }
 
   /** See {@link GoalPlan#lateLimitedPeers}. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.RetainedNames;
 import org.peerquery.model.UnreachedReason;
@@ -37,9 +38,21 @@ final class PlanGaps {
   void addGap(int peerIndex, MappingPath path, UnreachedReason reason) {
     Gap gap = new Gap(peerIndex, path, reason);
     BrokenMapping broken = findBrokenMapping(gap);
-    if (broken == null || !broken.isTargetRetained() || path.listSteps().size() == 1) {
+    if (broken == null || !broken.isTargetRetained() || readsCurrentLayout(path)) {
       (broken != null && broken.isSourceRetained() ? singlePeers : gaps).add(gap);
     }
+  }
+
+  /**
+   * Returns whether a query or a network-scoped mapping reads the target of the last step of {@code
+   * path}. Neither reads a retained layout.
+   */
+  private boolean readsCurrentLayout(MappingPath path) {
+    if (path instanceof MappingPath.Step last && last.prefix() instanceof MappingPath.Step reader) {
+      Mapping mapping = graph.getGraph().mappings().get(reader.mapping());
+      return mapping != null && mapping.networkScope();
+    }
+    return true;
   }
 
   private @Nullable BrokenMapping findBrokenMapping(Gap gap) {

@@ -305,7 +305,11 @@ final class PlanSharing {
       return null;
     }
     KeptSearch search = wideSearch.selectColumns(selection);
-    GoalPlanner.Result result = ProjectedPlan.createPlan(search, core, parts.coreColumns());
+    PlanGaps gaps = search.findLayoutGaps();
+    if (gaps == null) {
+      return null;
+    }
+    GoalPlanner.Result result = ProjectedPlan.createPlan(search, core, parts.coreColumns(), gaps);
     if (graph.getPeerCount() <= GoalPlanner.MAX_EAGER_PEER_COUNT) {
       result.plan().subqueries().forEach(PeerSubquery::findGoals);
     }

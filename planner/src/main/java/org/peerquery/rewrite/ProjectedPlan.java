@@ -30,9 +30,10 @@ final class ProjectedPlan implements LazySubquery.Screen {
   /**
    * @param search a result of {@link KeptSearch#selectColumns}
    * @param coreColumns for each column of {@code core}, that of the root goal
+   * @param gaps the result of {@link KeptSearch#findLayoutGaps}
    */
   static GoalPlanner.Result createPlan(
-      KeptSearch search, GoalPlanner.Result core, List<Integer> coreColumns) {
+      KeptSearch search, GoalPlanner.Result core, List<Integer> coreColumns, PlanGaps gaps) {
     ProjectedPlan plan = new ProjectedPlan(Objects.requireNonNull(core.search()), coreColumns);
     List<PeerSubquery> subqueries = new ArrayList<>(core.plan().subqueries().size());
     for (PeerSubquery subquery : core.plan().subqueries()) {
@@ -45,8 +46,8 @@ final class ProjectedPlan implements LazySubquery.Screen {
         new GoalPlan(
             List.copyOf(subqueries),
             List.of(),
-            List.of(),
-            List.of(),
+            gaps.listUnplannedPeers(),
+            gaps.listWarnings(List.of(), /* timedOut= */ false),
             new GoalPlan.Statistics(0, 0),
             List.of(),
             search.getLateLimitedPeers()),

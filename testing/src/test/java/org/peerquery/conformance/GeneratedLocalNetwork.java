@@ -47,6 +47,10 @@ final class GeneratedLocalNetwork implements AutoCloseable {
     return network.getGraph();
   }
 
+  void setGraph(MappingGraph graph) {
+    network.setGraph(graph);
+  }
+
   void saveMapping(String name, String sql) {
     network.saveMapping(name, sql);
   }

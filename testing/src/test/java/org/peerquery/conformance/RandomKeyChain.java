@@ -239,8 +239,7 @@ final class RandomKeyChain {
     String units = source.name() + ".unit u";
     String unitCells = unitKey + (target.form() == KeyForm.SURROGATE ? ", " + unitCode : "");
     StringJoiner sql = new StringJoiner(";\n", "", ";\n");
-    // On a network-scoped cycle, a plan can take minutes to reach its limit.
-    if (random.nextInt(3) == 0 && !isOnCycle) {
+    if (random.nextInt(3) == 0) {
       sql.add(NETWORK_SCOPE);
     }
     if (readsOnlyUnitKeys) {

@@ -49,7 +49,8 @@ final class SearchRepairTest {
 
   static IntStream listSeeds() {
     return IntStream.concat(
-            IntStream.range(0, Integer.getInteger("networkCount", 2)), SAMPLED_SEEDS.stream().mapToInt(Integer::intValue))
+            IntStream.range(0, Integer.getInteger("networkCount", 2)),
+            SAMPLED_SEEDS.stream().mapToInt(Integer::intValue))
         .distinct();
   }
 
@@ -102,7 +103,8 @@ final class SearchRepairTest {
             .search());
   }
 
-  private List<String> listUncontainedGoals(KeptSearch expected, KeptSearch actual, RootGoal root, int seed) {
+  private List<String> listUncontainedGoals(
+      KeptSearch expected, KeptSearch actual, RootGoal root, int seed) {
     SearchTrace expectedTrace = expected.getTrace();
     CompiledGraph graph = expectedTrace.getGraph();
     SearchContext context =
@@ -124,7 +126,8 @@ final class SearchRepairTest {
                   containers.stream()
                       .map(container -> assembleGoal(container, containers.getTable(), actual))
                       .toList(),
-                  graph.getPeer(peerIndex).getLayout(), seed)) {
+                  graph.getPeer(peerIndex).getLayout(),
+                  seed)) {
             paths.add(String.valueOf(expectedTrace.getPath(entry)));
           }
         }
@@ -135,7 +138,8 @@ final class SearchRepairTest {
 
   private boolean isContained(Goal goal, List<Goal> containers, Layout layout, int seed) {
     return containers.stream().anyMatch(container -> workspace.containsGoal(container, goal))
-        || (SAMPLED_SEEDS.contains(seed) && new GoalSampler(goal, containers, layout).findLostRow() == null);
+        || (SAMPLED_SEEDS.contains(seed)
+            && new GoalSampler(goal, containers, layout).findLostRow() == null);
   }
 
   private Goal assembleGoal(int[] goal, FeatureTable table, KeptSearch search) {

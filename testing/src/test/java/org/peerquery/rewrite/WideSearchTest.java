@@ -21,7 +21,7 @@ final class WideSearchTest {
   private static final int QUERY_COUNT = 60;
 
   private final GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.createDefault(1, 80));
-  private final MappingGraph graph = network.createGraph();
+  private MappingGraph graph = network.createGraph();
   private final Workload workload = new Workload(network, 1);
   private Planner planner = new Planner();
 
@@ -37,6 +37,22 @@ final class WideSearchTest {
     planner.prepareAsker(graph, network.getPeerNames().get(ASKER));
 
     assertThat(countProjectedPlans(SearchScheduler.IMMEDIATE)).isGreaterThan(QUERY_COUNT * 9 / 10);
+  }
+
+  @Test
+  void preparedPlanServesBesideABrokenMappingAndAfterItsRepair() {
+    planner.prepareAsker(graph, network.getPeerNames().get(ASKER));
+    MappingGraph intact = graph;
+    MappingGraph broken = intact.breakMapping(intact.mappings().lastKey(), "unknown column");
+
+    for (MappingGraph next : List.of(broken, intact)) {
+      graph =
+          new MappingGraph(
+              graph.version() + 1, next.layouts(), next.mappings(), next.brokenMappings());
+
+      assertThat(countProjectedPlans(SearchScheduler.IMMEDIATE))
+          .isGreaterThan(QUERY_COUNT * 9 / 10);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,20 @@ public final class EdgeDiff {
 
   EdgeDiff(List<CompiledGraph.Edge> oldEdges, List<CompiledGraph.Edge> newEdges) {
     IdentityHashMap<Transition, CompiledGraph.Edge> oldByTransition = new IdentityHashMap<>();
+    List<CompiledGraph.Edge> oldScopedEdges = new ArrayList<>();
     for (CompiledGraph.Edge edge : oldEdges) {
-      if (edge.transition() != null) {
+      if (edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE) {
+        oldScopedEdges.add(edge);
+      } else if (edge.transition() != null) {
         oldByTransition.put(edge.transition(), edge);
       }
     }
     successors = new CompiledGraph.Edge[oldEdges.size()];
     for (CompiledGraph.Edge edge : newEdges) {
-      CompiledGraph.Edge old = oldByTransition.get(edge.transition());
+      CompiledGraph.Edge old =
+          edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE
+              ? findScopedEdge(oldScopedEdges, edge)
+              : oldByTransition.get(edge.transition());
       if (old == null) {
         addedEdges.add(edge);
       } else {
@@ -45,6 +52,18 @@ public final class EdgeDiff {
         }
       }
     }
+  }
+
+  /** The edges of a network-scoped mapping share one transition. */
+  private static CompiledGraph.@Nullable Edge findScopedEdge(
+      List<CompiledGraph.Edge> oldEdges, CompiledGraph.Edge edge) {
+    return oldEdges.stream()
+        .filter(
+            old ->
+                Objects.equals(old.transition(), edge.transition())
+                    && old.source().matchesNode(edge.source()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns an added relay edge with the mapping name and the nodes of an old edge, or null. */

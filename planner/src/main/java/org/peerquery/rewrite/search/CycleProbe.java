@@ -119,14 +119,12 @@ final class CycleProbe {
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
       List<int[]> results = new ArrayList<>();
-      if (!context
-          .getUnfolder()
-          .unfoldGoal(
-              goals.get(index),
-              context.getSteps(edge.target()),
-              SearchContext.findEdgeIndex(edge),
-              seen.getTable(),
-              results)) {
+      if (!context.unfoldEdge(
+          goals.get(index),
+          edge,
+          context.getSteps(edge.target()),
+          SearchContext.findEdgeIndex(edge),
+          results)) {
         return null;
       }
       GoalIndex<Rewriting> keptGoals = kept.getIndex(edge.source());

@@ -5,11 +5,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.rewrite.factor.FactorTable;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.feature.GoalContainment;
 import org.peerquery.rewrite.feature.GoalUnfolder;
@@ -48,6 +51,8 @@ public final class SearchContext {
   private final BitSet nodesWithTables = new BitSet();
   private final Map<CompiledGraph.Node, RestoredGoals> restoredGoals = new HashMap<>();
   private Deadline abortDeadline;
+  private BiFunction<FactoredGoal, CompiledGraph.Edge, List<FactoredGoal>> scopeUnfolder =
+      (_, _) -> List.of();
 
   /**
    * @param strictColumns the columns without whose value a goal has no row
@@ -67,6 +72,29 @@ public final class SearchContext {
   public void setAbortDeadline(Deadline deadline) {
     abortDeadline = deadline;
     workspace.setDeadline(deadline);
+  }
+
+  /** Sets what gives the goals that a search follows over a network-scoped edge. */
+  public void setScopeUnfolder(
+      BiFunction<FactoredGoal, CompiledGraph.Edge, List<FactoredGoal>> newUnfolder) {
+    scopeUnfolder = newUnfolder;
+  }
+
+  /**
+   * Adds to {@code added} what {@code edge} makes of {@code goal}, as features of its source's
+   * table. Returns false if a limit left out a goal of a relay edge.
+   */
+  boolean unfoldEdge(
+      int[] goal, CompiledGraph.Edge edge, StepTable steps, int edgeIndex, List<int[]> added) {
+    FeatureTable source = getTable(edge.source());
+    if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
+      return unfolder.unfoldGoal(goal, steps, edgeIndex, source, added);
+    }
+    for (FactoredGoal result :
+        scopeUnfolder.apply(getTable(edge.target()).toFactoredGoal(goal), edge)) {
+      Optional.ofNullable(unfolder.splitRoot(result, source)).ifPresent(added::add);
+    }
+    return true;
   }
 
   /** Discards the features and steps of all nodes. The projections stay. */
