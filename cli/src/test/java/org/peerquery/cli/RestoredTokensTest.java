@@ -162,13 +162,7 @@ class RestoredTokensTest {
     Map<String, byte[]> backup = readState("bonn");
     checkSuccess(network.callPeer("bonn", "peer token revoke revoked"));
     waitUntil("gotha has a backup", () -> Files.exists(resolveBackupFile("gotha", "bonn")));
-    network.killPeer("bonn");
-    for (String name : readState("bonn").keySet()) {
-      Files.delete(network.resolveFile("bonn", "state/" + name));
-    }
-    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
-      Files.write(network.resolveFile("bonn", "state/" + file.getKey()), file.getValue());
-    }
+    restoreState("bonn", backup);
     checkSuccess(
         CommandNetwork.runWords(
             "peer recover --accept-data-loss --state", network.resolveFile("bonn", "state")));
@@ -225,6 +219,41 @@ class RestoredTokensTest {
     network.startPeer("jena");
     network.waitUntilReady("bonn");
     assertThat(listMembers("bonn", revoked).err()).contains("token");
+  }
+
+  @Test
+  void soleVoterWithARestoredLogRevivesNoTokenWhileItsHolderIsDown() throws IOException {
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    String revoked = createToken("bonn", "revoked");
+    Map<String, byte[]> backup = readState("bonn");
+    checkSuccess(network.callPeer("bonn", "peer token revoke revoked"));
+    network.killPeer("gotha");
+    restoreState("bonn", backup);
+    network.startPeer("bonn");
+    network.startPeer("jena");
+    network.waitUntilReady("bonn");
+
+    assertThat(assertFailure(listMembers("bonn", revoked)).err()).contains("token");
+  }
+
+  @Test
+  void soleVoterAcknowledgesNoRevocationAloneAndResumesItsTokensOnCommand() throws IOException {
+    String kept = createToken("bonn", "kept");
+    String revoked = createToken("bonn", "revoked");
+    network.killPeer("gotha");
+    assertThat(assertFailure(network.callPeer("bonn", "peer token revoke revoked")).err())
+        .contains("another member must store them");
+    network.killPeer("bonn");
+    network.startPeer("bonn");
+    network.waitUntilPhase("bonn", "waiting_for_registry");
+
+    checkSuccess(network.callPeer("bonn", "peer resume"));
+
+    waitUntil("bonn accepts tokens", () -> listMembers("bonn", kept).exitStatus() == 0);
+    assertRefused("bonn", revoked);
   }
 
   @Test
@@ -328,6 +357,16 @@ class RestoredTokensTest {
 
   private CommandResult listMembers(String peer, String token) {
     return CommandNetwork.runWords("peer list --url=" + network.getUrl(peer) + " --token=" + token);
+  }
+
+  private void restoreState(String peer, Map<String, byte[]> backup) throws IOException {
+    network.killPeer(peer);
+    for (String name : readState(peer).keySet()) {
+      Files.delete(network.resolveFile(peer, "state/" + name));
+    }
+    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+      Files.write(network.resolveFile(peer, "state/" + file.getKey()), file.getValue());
+    }
   }
 
   private void restoreTokens(String peer, byte[] backup) throws IOException {

@@ -29,7 +29,7 @@ public record MissingCodeRows(Map<String, Set<Integer>> tablesByPeer, boolean is
           throw isUnconfirmed
               ? new PeerQueryException(
                   ErrorCode.VERSION_UNCONFIRMED,
-                  "no majority of the voters answers, and peer '%s' cannot confirm the rows of its code table '%s' without them; retry later, or omit that table"
+                  "peer '%s' has not confirmed the rows of its code table '%s'; start a majority of the voters, or after 'peerquery peer recover' publish again"
                       .formatted(asker, table))
               : new PeerQueryException(
                   ErrorCode.PRECONDITION_FAILED,

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class WithdrawnCodeRows {
   private record Removal(MappingGraph earlier, MappingGraph current, MappingGraph remaining) {}
 
+  private record Suspension(MappingGraph graph, Set<String> peers, MappingGraph remaining) {}
+
   private volatile @Nullable Removal lastRemoval;
+  private volatile @Nullable Suspension lastSuspension;
 
   /**
    * Returns {@code earlier} with only those code rows whose cells {@code current} has in a row of
@@ -106,19 +109,51 @@ public final class WithdrawnCodeRows {
         true);
   }
 
+  /**
+   * Returns {@code view} without the code rows of the snapshots that {@code peer recover} has
+   * suspended, since it can lose their withdrawal.
+   */
+  @SuppressWarnings("ReferenceEquality") // Comparing the content would take longer than planning.
+  public NetworkView removeSuspended(NetworkView view) {
+    Set<String> suspendedPeers =
+        view.unreadablePeers().keySet().stream()
+            .filter(
+                peer ->
+                    view.manifests().byMember().get(peer) instanceof Manifest manifest
+                        && manifest.isSuspended())
+            .collect(Collectors.toSet());
+    if (suspendedPeers.isEmpty()) {
+      return view;
+    }
+    Suspension suspension = lastSuspension;
+    if (suspension == null
+        || suspension.graph() != view.graph()
+        || !suspension.peers().equals(suspendedPeers)) {
+      suspension =
+          new Suspension(
+              view.graph(), suspendedPeers, removeUnconfirmed(view, suspendedPeers).graph());
+      lastSuspension = suspension;
+    }
+    return suspension.remaining() == view.graph()
+        ? view
+        : createView(view, suspension.remaining(), true);
+  }
+
   /** Returns {@code view} with the graph {@code remaining}, which lacks some of its code rows. */
   @SuppressWarnings("ReferenceEquality") // Unchanged layouts are shared.
   private static NetworkView createView(
       NetworkView view, MappingGraph remaining, boolean isUnconfirmed) {
     Map<String, UnreachedReason> reasons = new HashMap<>(view.unreadablePeers());
-    Map<String, Set<Integer>> tablesByPeer = new HashMap<>();
+    Map<String, Set<Integer>> tablesByPeer = new HashMap<>(view.missingCodeRows().tablesByPeer());
     remaining
         .layouts()
         .forEach(
             (peer, layout) -> {
               if (layout != view.graph().getLayout(peer)) {
                 reasons.putIfAbsent(peer, UnreachedReason.LAYOUT_CHANGED);
-                tablesByPeer.put(peer, findChangedTables(view.graph().getLayout(peer), layout));
+                Set<Integer> tables = new HashSet<>(tablesByPeer.getOrDefault(peer, Set.of()));
+                tables.addAll(findChangedTables(view.graph().getLayout(peer), layout));
+                tablesByPeer.put(peer, tables);
               }
             });
     return new NetworkView(
@@ -198,7 +233,7 @@ public final class WithdrawnCodeRows {
         mapping.target(),
         (saved == null ? "" : saved.problem() + "; ")
             + (isUnconfirmed
-                ? "'%s' has not confirmed its code rows, and no majority of the voters answers"
+                ? "'%s' has not confirmed its code rows, as without a majority of the voters or after 'peerquery peer recover'"
                     .formatted(mapping.source())
                 : RetainedNames.isRetained(mapping.source())
                     ? "'%s' has withdrawn code rows of the layout that its broken mappings need"

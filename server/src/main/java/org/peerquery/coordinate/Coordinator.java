@@ -303,7 +303,11 @@ final class Coordinator implements AutoCloseable {
       dispatcher.prepareQuery();
       QueryReply reply =
           PhaseTimer.timeExecution(
-              call.id(), () -> getPipeline().runQuery(call, view, deadline, permit, permit));
+              call.id(),
+              () ->
+                  getPipeline()
+                      .runQuery(
+                          call, withdrawnCodeRows.removeSuspended(view), deadline, permit, permit));
       permit.recordAnswer(
           reply.getJson().size(),
           reply

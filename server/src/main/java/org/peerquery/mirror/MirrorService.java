@@ -268,6 +268,8 @@ public final class MirrorService implements AutoCloseable {
         .setManifestVersion(manifest == null ? 0 : manifest.version())
         .setSnapshotId(
             manifest == null || !manifest.involvesMember(sender) ? 0 : manifest.snapshotId())
+        .setLacksSnapshot(
+            manifest == null || findSnapshot(manifest.member(), manifest.snapshotId()) == null)
         .setCanHold(context.capacity().canHold(request.getOwner(), request.getByteCount()))
         .setLacksUpdateCapacity(
             context.capacity().countAvailableBytes(request.getOwner()) / 2 < request.getByteCount())

@@ -1,11 +1,11 @@
 package org.peerquery.mirror;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Not thread-safe.
  *
  * <p>A replaced mirror erases its copy. So only a member that holds the snapshot replaces one, and
- * the last holder stays assigned, beyond the target count, until another mirror has a copy.
+ * a replaced holder stays assigned, beyond the target count, until enough others show a copy.
  */
 final class MirrorSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MirrorSupervisor.class);
@@ -114,12 +114,7 @@ final class MirrorSupervisor {
     if (neededCount == 0 && localName.equals(manifest.member())) {
       moveMirror(target, assigned);
     }
-    List<String> holders = manifest.mirrors().holders();
-    if (!holders.isEmpty()
-        && Collections.disjoint(assigned, holders)
-        && assigned.size() < MirrorSet.MAX_COUNT) {
-      assigned.add(holders.getLast());
-    }
+    assigned.addAll(listKeptHolders(manifest, assigned));
     assignMirrors(manifest, assigned);
     if (neededCount > 0 && !chooser.listCandidates(target, assigned).isEmpty()) {
       throw new PeerQueryException(
@@ -132,6 +127,33 @@ final class MirrorSupervisor {
               + manifest.byteCount()
               + " bytes of free mirror_capacity");
     }
+  }
+
+  /** Lists the replaced holders that must keep their copies, since {@code assigned} lack some. */
+  private List<String> listKeptHolders(Manifest manifest, List<String> assigned) {
+    Map<Boolean, List<String>> holdersByAssignment =
+        manifest.mirrors().holders().stream()
+            .collect(Collectors.partitioningBy(assigned::contains));
+    List<String> replaced = holdersByAssignment.getOrDefault(false, List.of());
+    if (replaced.isEmpty()) {
+      return List.of();
+    }
+    // A delayed report can list a holder that has erased its copy since, or is about to.
+    long provenCount =
+        chooser
+            .probeMembers(
+                SnapshotFetcher.Target.fromManifest(manifest),
+                holdersByAssignment.getOrDefault(true, List.of()))
+            .values()
+            .stream()
+            .filter(
+                reply ->
+                    !reply.getLacksSnapshot() && reply.getManifestRevision() == manifest.revision())
+            .count();
+    long keptCount =
+        Math.min(
+            manifest.mirrors().targetCount() - provenCount, MirrorSet.MAX_COUNT - assigned.size());
+    return replaced.stream().limit(Math.max(0, keptCount)).toList();
   }
 
   /** Replaces one of {@code assigned} by a member elsewhere, if all are at the owner's site. */
@@ -148,7 +170,7 @@ final class MirrorSupervisor {
     }
   }
 
-  /** Omits the replaced holder. If that is this member, it omits another mirror instead. */
+  /** Omits the replaced holders. If one is this member, it omits another mirror instead. */
   private List<String> listMirrorsWithinTarget(MirrorSet mirrors) {
     List<String> assigned = new ArrayList<>(mirrors.assigned());
     while (assigned.size() > mirrors.targetCount()) {

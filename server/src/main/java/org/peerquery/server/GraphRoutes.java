@@ -19,8 +19,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.Registry;
@@ -62,8 +64,15 @@ final class GraphRoutes {
               .getLayout(peer, call.getVersion(), call.createReadDeadline())
               .thenCombine(
                   manifests,
-                  (layout, current) ->
-                      LayoutJson.encodeLayout(peer, layout, current.findSnapshotManifest(peer)));
+                  (layout, current) -> {
+                    Manifest manifest = current.findSnapshotManifest(peer);
+                    return LayoutJson.encodeLayout(
+                        peer,
+                        manifest != null && manifest.isSuspended()
+                            ? WithdrawnCodeRows.removeRows(layout, null)
+                            : layout,
+                        manifest);
+                  });
         });
     routes.addRoute(
         "DELETE",

@@ -29,6 +29,9 @@ final class RevocationPublisher implements AutoCloseable {
   /** Outlasts an election. */
   private static final long TIMEOUT_MILLIS = 10_000;
 
+  /** A request backs up this many of the latest ids, since it may repeat an earlier one. */
+  private static final int MAX_BACKUP_ID_COUNT = 4_096;
+
   private static final long FIRST_READ_RETRY_MILLIS = 250;
 
   /** Finds the ids that a member saves from its backup after this one has started. */
@@ -100,7 +103,11 @@ final class RevocationPublisher implements AutoCloseable {
       pendingNames.add(key);
     }
     boolean isKnown = pendingNames.contains(key);
+    List<Long> latestIds =
+        tokens.listRevokedIds().reversed().stream().limit(MAX_BACKUP_ID_COUNT).toList();
     return saveIds(Deadline.afterMillis(TIMEOUT_MILLIS))
+        .thenCompose(
+            _ -> isKnown ? backups.storeOwnIds(latestIds) : CompletableFuture.completedFuture(true))
         .handle(
             (_, failure) -> {
               refresh.requestRun();
@@ -136,7 +143,7 @@ final class RevocationPublisher implements AutoCloseable {
   private long runRefresh() {
     if (!firstRead.isDone()) {
       try {
-        applyIds(backups.fetchOwnIds());
+        applyIds(backups.fetchOwnIds(tokens.isRestored()));
         readSavedIds();
       } catch (PeerQueryException e) {
         // A backoff would prolong the suspension beyond the outage of the voters.
@@ -150,7 +157,11 @@ final class RevocationPublisher implements AutoCloseable {
     } else {
       readSavedIds();
     }
-    Tasks.awaitResult(saveIds(Deadline.afterMillis(TIMEOUT_MILLIS)));
+    try {
+      Tasks.awaitResult(saveIds(Deadline.afterMillis(TIMEOUT_MILLIS)));
+    } finally {
+      tokens.saveRevocations();
+    }
     return REFRESH_MILLIS;
   }
 

@@ -281,6 +281,39 @@ final class MirrorServiceTest {
   }
 
   @Test
+  void replacedMirrorOfTwoKeepsItsCopyUntilBothOthersHaveOne() throws Exception {
+    startMirrors("gotha", "halle");
+    network.startNode("jena", new Publishing.Mirrors(List.of(), 2), 0);
+    publishSnapshot();
+    awaitHolders("gotha", "halle");
+    network.stopNode("gotha");
+    network.reportPermission = new CompletableFuture<>();
+    startMirrors("weimar");
+    waitUntil(
+        "a third mirror is assigned",
+        () -> readManifests().findSnapshotManifest("jena").involvesMember("weimar"));
+
+    assertThat(readManifests().findSnapshotManifest("jena").mirrors().holders())
+        .containsExactlyInAnyOrder("gotha", "halle");
+    network.reportPermission.complete(true);
+    awaitHolders("halle", "weimar");
+  }
+
+  @Test
+  void delayedReportOfAnErasedCopyDropsNoHolder() throws Exception {
+    // A file in place of its directory keeps halle without a copy.
+    Files.createFile(network.resolveMirrors("halle"));
+    Manifest manifest = blockReplacementMirror();
+
+    network.getNode("halle").getRegistry().reportCopy(manifest, true, createDeadline()).join();
+
+    // The owner supervises its mirrors five times a second.
+    Thread.sleep(1_000);
+    assertThat(readManifests().findSnapshotManifest("jena").mirrors().holders()).contains("gotha");
+    network.reportPermission.complete(true);
+  }
+
+  @Test
   void missingMirrorIsAddedOnceAMemberOffersEnough() throws Exception {
     network.startNode("gotha", Publishing.Mirrors.NONE, 1_000);
     network.startNode("jena", new Publishing.Mirrors(List.of(), 1), 0);

@@ -503,6 +503,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
     return submitChange(new ChangeCommand.RevokeTokens(owner, ids), deadline);
   }
 
+  /** Returns whether {@code peer resume} has let this process go on without the absent members. */
+  boolean hasResumed() {
+    return service.hasResumed();
+  }
+
   /** Returns whether the voters no longer accept this peer's key. */
   public boolean isLockedOut() {
     return watcher.isLockedOut();

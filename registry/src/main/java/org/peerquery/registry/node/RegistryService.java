@@ -73,6 +73,11 @@ final class RegistryService implements AutoCloseable {
     watches = new Watches(timer, this::getStatus, this::getState, this::checkSeenVersions);
   }
 
+  boolean hasResumed() {
+    Voter running = voter;
+    return running != null && running.hasResumed();
+  }
+
   void registerHandlers() {
     transport.registerRequestHandler(
         Protocol.STATUS,

@@ -23,9 +23,9 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.state.RevokedTokens;
+import org.peerquery.registry.witness.MarkRegister;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
-import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.peerquery.wire.Messages;
 
@@ -77,8 +77,7 @@ public final class RevocationBackups implements AutoCloseable {
     PeerQueryException failure = null;
     for (Member owner : directory.members()) {
       boolean needsBackup =
-          owner.hasRole(Role.VOTER)
-              && getVoters(directory).canBeRolledBack()
+          needsBackup(directory, owner.name())
               && listHolders(directory, owner.name()).contains(localName);
       try {
         if (needsBackup || Files.exists(backupDirectory.resolve(owner.name()))) {
@@ -99,9 +98,13 @@ public final class RevocationBackups implements AutoCloseable {
 
   /**
    * Returns the ids that other members hold for this one. It blocks, and fails unless a majority of
-   * the current voters and one other member have answered.
+   * the current voters and one other member have answered. After {@code peer resume}, the voters
+   * suffice.
+   *
+   * @param isRestored whether the token file is a copy. If the log can be too, all holders must
+   *     answer, since {@link #storeOwnIds} waits for only one.
    */
-  public Set<Long> fetchOwnIds() {
+  public Set<Long> fetchOwnIds(boolean isRestored) {
     Tasks.awaitResult(members.refreshMembers());
     Directory directory = members.getDirectory();
     Set<String> holders = listHolders(directory, transport.getLocalName());
@@ -117,15 +120,61 @@ public final class RevocationBackups implements AutoCloseable {
                     Deadline.afterMillis(REQUEST_TIMEOUT_MILLIS)));
     Set<String> readers = new HashSet<>(replies.keySet());
     readers.add(transport.getLocalName());
-    if ((replies.isEmpty() && !holders.isEmpty()) || !getVoters(directory).isMajorityIn(readers)) {
+    int requiredCount =
+        isRestored && needsBackup(directory, transport.getLocalName())
+            ? holders.size()
+            : Math.min(1, holders.size());
+    if ((replies.size() < requiredCount && !registry.hasResumed())
+        || !getVoters(directory).isMajorityIn(readers)) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
-          "of the members %s, only %s have reported their backups of the revoked tokens"
-              .formatted(holders, replies.keySet()));
+          "of the members %s, only %s have reported their backups of the revoked tokens; start the others%s"
+              .formatted(
+                  holders,
+                  replies.keySet(),
+                  directory.hasVoter(transport.getLocalName()) ? MarkRegister.RESUME_ADVICE : ""));
     }
     return replies.values().stream()
         .flatMap(reply -> decodeMessage(reply).getTokenIdsList().stream())
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Completes once another member has stored {@code ids}, or at once if a restore of this member
+   * cannot revert the log.
+   */
+  public CompletableFuture<Boolean> storeOwnIds(List<Long> ids) {
+    Directory directory = members.getDirectory();
+    Set<String> holders = listHolders(directory, transport.getLocalName());
+    if (holders.isEmpty() || !needsBackup(directory, transport.getLocalName())) {
+      return CompletableFuture.completedFuture(true);
+    }
+    byte[] request =
+        TokenRevocations.newBuilder()
+            .setReadsOnlyBackup(true)
+            .addAllTokenIds(ids)
+            .build()
+            .toByteArray();
+    Deadline deadline = Deadline.afterMillis(REGISTRY_TIMEOUT_MILLIS);
+    CompletableFuture<Boolean> backup = new CompletableFuture<>();
+    var _ =
+        CompletableFuture.allOf(
+                holders.stream()
+                    .map(
+                        holder ->
+                            transport
+                                .sendRequest(holder, Protocol.REVOCATIONS, request, deadline)
+                                .thenAccept(_ -> backup.complete(true)))
+                    .toArray(CompletableFuture<?>[]::new))
+            .whenComplete(
+                (_, _) ->
+                    backup.completeExceptionally(
+                        new PeerQueryException(
+                            ErrorCode.UNAVAILABLE,
+                            "with one or two voters, another member must store them too, and none of "
+                                + holders
+                                + " has")));
+    return backup;
   }
 
   @Override
@@ -193,6 +242,10 @@ public final class RevocationBackups implements AutoCloseable {
           }
           return ids;
         });
+  }
+
+  private static boolean needsBackup(Directory directory, String owner) {
+    return directory.hasVoter(owner) && getVoters(directory).canBeRolledBack();
   }
 
   /** Lists the other voters, and with at most two voters also ordinary members. */

@@ -74,12 +74,18 @@ final class ManifestValidator {
         layout.warnings());
   }
 
-  /** A mirror may replace another only if the owner has let the network choose. */
+  /**
+   * A mirror may replace another only if the owner has let the network choose. Beyond the owner's
+   * count, it may only keep holders.
+   */
   static Proposal validateAssignment(
       RegistryState state, String author, ChangeCommand.AssignMirrors assign) {
     Manifest saved = getInvolvingManifest(state, author, assign.owner());
     if (!author.equals(assign.owner())
-        && (assign.mirrors().size() > saved.mirrors().targetCount()
+        && (assign.mirrors().stream()
+                .skip(saved.mirrors().targetCount())
+                .anyMatch(mirror -> !saved.mirrors().holders().contains(mirror))
+            || saved.mirrors().targetCount() == 0
             || !assign.mirrors().contains(author))) {
       throw new PeerQueryException(
           ErrorCode.FORBIDDEN,

@@ -87,11 +87,20 @@ final class Recovery {
     return endpoint;
   }
 
-  private @Nullable LogImage findWitnessedLog(StartRule rule, MarkReading reading) {
+  private @Nullable LogImage findWitnessedLog(StartRule rule, MarkReading reading)
+      throws IOException {
     if (!reading.isComplete(rule.statuses().keySet())) {
       return null;
     }
-    LogImage image = loadLog(rule, rule.chooseWitnessedSource());
+    String source = rule.chooseWitnessedSource();
+    // An old disk has forgotten any 'peer resume', of which only the other voters need to know.
+    if (!isLogComplete
+        && !marks.isResuming()
+        && (rule.isLocalLogOld() || marks.isPolicyFileRestored())
+        && !reading.excludesResumption(rule.listIntactVoters())) {
+      return null;
+    }
+    LogImage image = loadLog(rule, source);
     return getEndpoint(image).incarnation() == reading.getIncarnation() ? image : null;
   }
 
@@ -110,6 +119,7 @@ final class Recovery {
     LogImage image = loadLog(rule, source);
     Configuration configuration = rule.getStatus(source).configuration();
     if (!hasRecovered
+        && !isResuming
         && configuration.canBeRolledBack()
         && !InitialLog.isUnusedSurvivorLog(image)
         && rule.statuses().values().stream().noneMatch(ReplicaStatus::running)) {
@@ -131,7 +141,7 @@ final class Recovery {
       throw StartRule.createWaitError(
           "the voters "
               + voters
-              + " are too few to detect an old disk, and no other member answered; start one, copy registry/members to a stopped one whose gateway has moved, or see 'peerquery peer recover --help'");
+              + " are too few to detect an old disk, and no other member answered; start one, or copy registry/members to a stopped one whose gateway has moved. If no voter was restored from a backup, run 'peerquery peer resume' at a voter, or else see 'peerquery peer recover --help'");
     }
   }
 

@@ -73,7 +73,7 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
     String source =
         new StartRule(localName, statuses, markPosition.selectHigher(local.highestPosition()))
             .chooseWitnessedSource();
-    List<String> intactVoters = selectVoters(ReplicaStatus::intact);
+    List<String> intactVoters = listIntactVoters();
     if (!local.intact() || !getStatus(source).configuration().isMajorityIn(intactVoters)) {
       throw createWaitError(
           "only "
@@ -86,6 +86,15 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
   /** Chooses for a voter that has held its whole log in memory since its last recovery. */
   String chooseLocalSource() {
     return checkSource(localName);
+  }
+
+  List<String> listIntactVoters() {
+    return selectVoters(ReplicaStatus::intact);
+  }
+
+  /** Returns whether this voter's own log is damaged, or ends before its mark. */
+  boolean isLocalLogOld() {
+    return !getStatus(localName).intact() || !reachesMark(getStatus(localName));
   }
 
   boolean hasRunningLeader() {

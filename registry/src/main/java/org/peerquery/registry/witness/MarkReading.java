@@ -48,6 +48,14 @@ public final class MarkReading {
         .allMatch(group -> group.hasReadQuorum(seenVersionByMember.keySet(), replicas));
   }
 
+  /**
+   * Returns whether {@code intactVoters} include one of each majority that {@code peer resume} can
+   * have let go on without the witnesses that answered.
+   */
+  public boolean excludesResumption(Collection<String> intactVoters) {
+    return mark.policy().groups().stream().allMatch(group -> group.hasVoterQuorum(intactVoters));
+  }
+
   Mark getMark() {
     return mark;
   }

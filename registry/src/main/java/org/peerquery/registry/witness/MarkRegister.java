@@ -3,6 +3,7 @@ package org.peerquery.registry.witness;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
+import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Member;
@@ -70,6 +72,8 @@ public final class MarkRegister {
 
   /** A start does not rely on the reserves, since the fence of a recovery does not cover them. */
   private volatile boolean hasOpened;
+
+  private volatile boolean hasResumed;
 
   /** Whether witnesses have been missed since {@link #takeRefreshRequest}. */
   private final AtomicBoolean needsRefresh = new AtomicBoolean();
@@ -122,6 +126,11 @@ public final class MarkRegister {
     }
     positionListener.accept(merged.position());
     return new MarkReading(merged, seenVersions);
+  }
+
+  /** Returns whether this disk lacks the record of its witnesses, or has a copy of it. */
+  public boolean isPolicyFileRestored() throws IOException {
+    return Files.notExists(policyFile) || new FileStamp(policyFile).isFileRestored();
   }
 
   /** Returns whether this voter's marks are written to witnesses. It does not block. */
@@ -186,6 +195,11 @@ public final class MarkRegister {
         .completeOnTimeout(false, RESUMPTION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns whether a resumption has succeeded in this process. */
+  public boolean hasResumed() {
+    return hasResumed;
+  }
+
   public boolean isResuming() {
     return !resumption.get().isDone();
   }
@@ -219,6 +233,7 @@ public final class MarkRegister {
     boolean hasBestGroup = chooseWitnesses(!pending.isDone());
     synchronized (this) {
       if (isOpen) {
+        hasResumed |= !pending.isDone();
         pending.complete(true);
       }
     }
@@ -330,6 +345,7 @@ public final class MarkRegister {
       DurableFiles.replaceFile(
           policyFile, RecordFile.encodeFile(List.of(signer.signMark(mark).toByteArray())));
     }
+    new FileStamp(policyFile).saveStamp();
   }
 
   private WitnessSelector createSelector() {

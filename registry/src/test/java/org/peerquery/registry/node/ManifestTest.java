@@ -9,6 +9,7 @@ import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 import static org.peerquery.registry.node.RegistryNetwork.createLayout;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Column;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -161,6 +163,20 @@ final class ManifestTest {
             .getLayout("jena", OptionalLong.of(version), createDeadline())
             .join();
     assertThat(earlier.tables().getFirst().codeRows()).doesNotContain(withdrawn);
+  }
+
+  @Test
+  @ExpectedToFail("the log keeps each layout until the retention of its version ends")
+  void votersEraseAWithdrawnCodeRow() throws IOException {
+    RegistryNode jena = network.getNode("jena");
+    Row withdrawn = new Row(new Object[] {"withdrawn label"});
+    jena.publishLayout(createCodeLayout(false, List.of(withdrawn)), createDeadline()).join();
+    jena.publishLayout(createCodeLayout(false, List.of()), createDeadline()).join();
+
+    assertThat(
+            Files.readString(
+                network.resolveLog(network.awaitLeader()), StandardCharsets.ISO_8859_1))
+        .doesNotContain("withdrawn label");
   }
 
   @Test

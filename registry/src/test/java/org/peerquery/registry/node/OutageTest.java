@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.Registry;
@@ -135,6 +136,53 @@ class OutageTest {
       assertThat(network.getNode("a").resumeVoters(createDeadline()).join()).hasSize(4);
       assertThat(network.awaitConfirmation("a")).isEqualTo(version);
       assertThat(network.putEdit("b", "a", 1)).isGreaterThan(version);
+    }
+  }
+
+  @Test
+  void soleVoterResumesOnCommandWhileAllOtherMembersAreDown() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a", "jena")) {
+      long version = network.startNodes("a jena").putEdit("a", "jena", 0);
+      network.stopNodes("a jena");
+      network.startNodes("a").awaitOutage("a", "run 'peerquery peer resume'");
+
+      assertThat(network.getNode("a").resumeVoters(createDeadline()).join()).containsExactly("a");
+      assertThat(network.awaitConfirmation("a")).isEqualTo(version);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("no running member differs from a history without that change")
+  void resumptionOnAnOldDiskLosesNoChangeOfTheAbsentVoters() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a b c d e", "")) {
+      network.backUpState("a");
+      network.startNodes("a b c d e").stopNodes("d e");
+      long version = network.putEdit("b", "a", 0);
+      network.stopNodes("a b c");
+      network.restoreState("a");
+      network.startNodes("a d e");
+
+      if (Tasks.awaitResultOrNull(network.getNode("a").resumeVoters(createDeadline())) != null) {
+        assertThat(network.awaitConfirmation("a")).isEqualTo(version);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("no running member differs from a history without that change")
+  void restoredSoleVoterConfirmsNoOldVersionWhileTheMembersThatSawItAreDown() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a", "jena halle")) {
+      network.backUpState("a");
+      long version = network.startNodes("a jena").putEdit("a", "jena", 0);
+      network.stopNodes("a jena");
+      network.restoreState("a");
+      network.startNodes("a halle");
+
+      for (Deadline deadline = Deadline.afterMillis(30_000); !deadline.isExpired(); ) {
+        Long confirmed =
+            Tasks.awaitResultOrNull(network.getNode("halle").confirmVersion(createDeadline()));
+        assertThat(confirmed).isIn(null, version);
+      }
     }
   }
 

@@ -245,6 +245,32 @@ class WitnessTest {
     assertThat(network.putEdit("a", "jena", 1)).isGreaterThan(version);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeAfterAResumptionSurvivesOneOldOrEmptyDisk(boolean isEmpty) throws IOException {
+    long firstVersion = network.putEdit("a", "jena", 0);
+    VOTERS.forEach(voter -> network.awaitVersion(voter, firstVersion));
+    String lost = loseSite(8);
+    network.stopNodes("a");
+    network.backUpState("a");
+    network.startNodes("a").getNode("b").resumeVoters(createDeadline()).join();
+    long version = network.putEdit("a", "jena", 1);
+    network.stopNodes("a b c");
+    for (String member : MEMBERS.split(" ", -1)) {
+      if (!List.of(lost.split(" ", -1)).contains(member)) {
+        network.stopNodes(member);
+      }
+    }
+    network.restoreState("a");
+    if (isEmpty) {
+      Files.delete(network.resolveLog("a"));
+    }
+
+    network.startNodes(lost + " a d e").awaitOutage("d", "Voter 'a' answers, but it needs [b, c]");
+
+    assertThat(network.startNodes("b c").awaitConfirmation("d")).isEqualTo(version);
+  }
+
   @Test
   void bareMajorityReplacesWitnessesThatLeave() throws IOException {
     network.stopNodes("d e");

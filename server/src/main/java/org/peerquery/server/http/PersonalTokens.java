@@ -22,17 +22,22 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.TextFiles;
+import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.state.RevokedTokens;
 import org.peerquery.security.Secrets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The named query tokens of one peer. Only their digests are stored, and a change takes effect once
- * it is on disk. A token has 192 random bits, so its digest needs no salt. Thread-safe.
+ * The named query tokens of one peer. Only their digests are stored. A new token takes effect once
+ * it is on disk, and a revocation at once. A token has 192 random bits, so its digest needs no
+ * salt. Thread-safe.
  *
  * <p>A second file lists the ids of the revoked tokens, so that the registry can save them. An id
  * is the first 64 bits of the digest.
  */
 public final class PersonalTokens implements Authenticator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PersonalTokens.class);
   private static final int MAX_TOKEN_COUNT = 50_000;
   private static final String NAME_REGEX = "[A-Za-z0-9][A-Za-z0-9._@+-]{0,99}";
   private static final String HEADER = "name\tcreated_at\tsha256";
@@ -51,6 +56,12 @@ public final class PersonalTokens implements Authenticator {
   private final Set<Long> revokedIds = new LinkedHashSet<>();
   private volatile @Nullable String suspensionCause;
 
+  /** Whether {@code file} is a copy whose revocations have not been completed yet. */
+  private boolean isRestored;
+
+  /** Whether the files lack a revocation. */
+  private boolean hasUnsavedRevocation;
+
   public PersonalTokens(Path file) {
     this.file = file;
     revocationFile = file.resolveSibling("revoked-tokens");
@@ -62,6 +73,11 @@ public final class PersonalTokens implements Authenticator {
           .forEach(line -> revokedIds.add(HexFormat.fromHexDigitsToLong(line)));
     }
     holdersByDigest = Files.notExists(file) ? Map.of() : omitRevoked(readFile(file), revokedIds);
+    try {
+      isRestored = !holdersByDigest.isEmpty() && new FileStamp(file).isFileRestored();
+    } catch (IOException e) {
+      isRestored = true;
+    }
   }
 
   @Override
@@ -83,8 +99,19 @@ public final class PersonalTokens implements Authenticator {
     suspensionCause = cause;
   }
 
-  public void resumeTokens() {
+  /** Call it once all revocations are applied. */
+  public synchronized void resumeTokens() {
     suspensionCause = null;
+    isRestored = false;
+    // The stamp vouches for the file, so that must have the applied revocations first.
+    if (!hasUnsavedRevocation) {
+      saveStamp();
+    }
+  }
+
+  /** Returns whether the token file was replaced since this peer last wrote it. */
+  public synchronized boolean isRestored() {
+    return isRestored;
   }
 
   /** Returns the ids of the revoked tokens, oldest first. */
@@ -93,8 +120,8 @@ public final class PersonalTokens implements Authenticator {
   }
 
   /**
-   * Revokes the tokens with {@code ids}, and returns their names. Their source keeps them, so they
-   * are only written with the next change.
+   * Revokes the tokens with {@code ids}, and returns their names. {@link #saveRevocations} writes
+   * them.
    */
   public synchronized List<String> applyRevocations(Set<Long> ids) {
     List<String> names = new ArrayList<>();
@@ -106,6 +133,7 @@ public final class PersonalTokens implements Authenticator {
           }
         });
     holdersByDigest = omitRevoked(holdersByDigest, ids);
+    hasUnsavedRevocation |= !names.isEmpty();
     return names;
   }
 
@@ -148,7 +176,7 @@ public final class PersonalTokens implements Authenticator {
     return token;
   }
 
-  /** Returns whether {@code name} had a token. */
+  /** Returns whether {@code name} had a token. It is refused even if the disk fails. */
   public synchronized boolean revokeToken(String name) {
     Map<String, Holder> changed = new HashMap<>(holdersByDigest);
     if (!changed.values().removeIf(holder -> holder.name().equalsIgnoreCase(name))) {
@@ -157,8 +185,22 @@ public final class PersonalTokens implements Authenticator {
     holdersByDigest.keySet().stream()
         .filter(digest -> !changed.containsKey(digest))
         .forEach(digest -> revokedIds.add(computeId(digest)));
-    saveHolders(changed);
+    holdersByDigest = changed;
+    hasUnsavedRevocation = true;
+    try {
+      saveRevocations();
+    } catch (PeerQueryException e) {
+      // The registry's copy suffices, since each start reads it.
+      LOGGER.warn("A revocation is in force, but not on this disk yet: {}", e.getMessage());
+    }
     return true;
+  }
+
+  /** Writes the revocations that the files lack. */
+  public synchronized void saveRevocations() {
+    if (hasUnsavedRevocation) {
+      saveHolders(holdersByDigest);
+    }
   }
 
   private void saveHolders(Map<String, Holder> changed) {
@@ -175,6 +217,18 @@ public final class PersonalTokens implements Authenticator {
     }
     writeFile(file, text.toString());
     holdersByDigest = changed;
+    hasUnsavedRevocation = false;
+    if (!isRestored) {
+      saveStamp();
+    }
+  }
+
+  private void saveStamp() {
+    try {
+      new FileStamp(file).saveStamp();
+    } catch (IOException e) {
+      LOGGER.warn("The next start treats {} as restored: {}", file, e.toString());
+    }
   }
 
   private static void writeFile(Path file, String text) {

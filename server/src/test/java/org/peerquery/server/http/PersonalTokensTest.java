@@ -50,6 +50,34 @@ class PersonalTokensTest {
   }
 
   @Test
+  void revocationTakesEffectWhileTheDiskFailsAndIsWrittenLater() throws IOException {
+    String revoked = tokens.createToken("reader");
+    Path blockingFile = Files.createDirectories(file.resolveSibling("revoked-tokens/entry"));
+
+    assertThat(tokens.revokeToken("reader")).isTrue();
+
+    assertThat(tokens.authenticateToken(revoked)).isEqualTo(Client.ANONYMOUS);
+    assertThat(tokens.listRevokedIds()).hasSize(1);
+    Files.delete(blockingFile);
+    Files.delete(blockingFile.getParent());
+    tokens.saveRevocations();
+    assertThat(new PersonalTokens(file).listHolders()).isEmpty();
+  }
+
+  @Test
+  void copiedFileCountsAsRestoredUntilItsTokensAreResumed(@TempDir Path copy) throws IOException {
+    tokens.createToken("reader");
+    assertThat(new PersonalTokens(file).isRestored()).isFalse();
+    Path copiedFile = Files.copy(file, copy.resolve("tokens.tsv"));
+    Files.writeString(copy.resolve("tokens.tsv.stamp"), "2020-01-01T00:00:00Z");
+
+    new PersonalTokens(copiedFile).createToken("other");
+    assertThat(new PersonalTokens(copiedFile).isRestored()).isTrue();
+    new PersonalTokens(copiedFile).resumeTokens();
+    assertThat(new PersonalTokens(copiedFile).isRestored()).isFalse();
+  }
+
+  @Test
   void refusesInvalidTakenAndUnknownNames() {
     tokens.createToken("reader");
     assertThatThrownBy(() -> tokens.createToken("Reader")).hasMessageContaining("exists");
