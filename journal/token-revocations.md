@@ -54,4 +54,4 @@ One run each, on a loaded machine, with real processes of 597893b4 and of this c
 ## What remains
 
 - A revocation that got 503 exists on one disk only, so a restore of that disk loses it.
-- A restored sole voter accepts its revoked tokens while every member with the backup is down, as it [serves an old graph](../docs/registry.md#recovery) then.
+- A restored sole voter accepted its revoked tokens while every member with the backup was down. That was [fixed later](bugs/revoked-token-stays-valid.md).

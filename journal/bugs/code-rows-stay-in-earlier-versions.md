@@ -8,3 +8,5 @@
 - **Test:** `ManifestTest.earlierVersionHasNoWithdrawnCodeRow` was expected to fail. `WithdrawnCodeRowTest` is new.
 - **Script:** `withdrawn_code_row_in_earlier_version.py`.
 - **Cost:** Reading an earlier layout with a code table needs a majority of the voters. An edited code row counts as withdrawn, so such a query no longer returns the relayed rows that have its code. Not timed.
+- **Still open:** `ManifestTest.votersEraseAWithdrawnCodeRow` is expected to fail. A later review weighed removing the rows from replaced layouts in the state machine, and did not build it.
+  Broken mappings need those rows as their baseline, and all voters would have to start it at one log entry and then rewrite their logs.

@@ -97,7 +97,7 @@ final class Recovery {
     if (!isLogComplete
         && !marks.isResuming()
         && (rule.isLocalLogOld() || marks.isPolicyFileRestored())
-        && !reading.excludesResumption(rule.listIntactVoters())) {
+        && !reading.excludesResumption(rule.listUnrestoredVoters())) {
       return null;
     }
     LogImage image = loadLog(rule, source);
@@ -179,7 +179,7 @@ final class Recovery {
             .toList();
     Map<String, ReplicaStatus> statuses =
         Tasks.collectReplies(voters, voter -> ReplicaStatus.fetchStatus(transport, voter));
-    statuses.put(localName, ReplicaStatus.describeStore(store, false, false));
+    statuses.put(localName, ReplicaStatus.describeStore(store, false, false, false));
     return statuses;
   }
 

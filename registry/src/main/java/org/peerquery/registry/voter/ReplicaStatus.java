@@ -21,6 +21,7 @@ import org.peerquery.transport.Transport;
  * @param members the voters and the learners of that configuration
  * @param candidate whom it voted for in {@code term}; empty for nobody
  * @param spareByteCount the free space on its disk, less its reserve
+ * @param restored whether it knows that its disk is a copy or old, and has not recovered since
  */
 record ReplicaStatus(
     boolean running,
@@ -32,7 +33,8 @@ record ReplicaStatus(
     Configuration configuration,
     List<String> members,
     String candidate,
-    long spareByteCount) {
+    long spareByteCount,
+    boolean restored) {
   private static final long TIMEOUT_MILLIS = 2_000;
 
   static CompletableFuture<ReplicaStatus> fetchStatus(Transport transport, String voter) {
@@ -45,7 +47,8 @@ record ReplicaStatus(
         .thenApply(ReplicaStatus::decodeStatus);
   }
 
-  static ReplicaStatus describeStore(LogStore store, boolean running, boolean leading) {
+  static ReplicaStatus describeStore(
+      LogStore store, boolean running, boolean leading, boolean restored) {
     LogImage image = store.findImage();
     if (image == null) {
       return new ReplicaStatus(
@@ -58,7 +61,8 @@ record ReplicaStatus(
           Configuration.UNKNOWN,
           List.of(),
           "",
-          store.getSpareByteCount());
+          store.getSpareByteCount(),
+          restored);
     }
     RaftGroupMembersView members = image.getLastMembers();
     return new ReplicaStatus(
@@ -71,7 +75,8 @@ record ReplicaStatus(
         new Configuration(members.getLogIndex(), Endpoint.listNames(members.getVotingMembers())),
         Endpoint.listNames(members.getMembers()),
         image.vote().candidate() instanceof Endpoint candidate ? candidate.name() : "",
-        store.getSpareByteCount());
+        store.getSpareByteCount(),
+        restored);
   }
 
   static ReplicaStatus decodeStatus(byte[] payload) {
@@ -86,7 +91,8 @@ record ReplicaStatus(
         Configuration.fromProto(status.getConfiguration()),
         List.copyOf(status.getMembersList()),
         status.getCandidate(),
-        status.getSpareByteCount());
+        status.getSpareByteCount(),
+        status.getRestored());
   }
 
   boolean holdsVote(int votedTerm, String votedCandidate) {
@@ -105,6 +111,7 @@ record ReplicaStatus(
         .addAllMembers(members)
         .setCandidate(candidate)
         .setSpareByteCount(spareByteCount)
+        .setRestored(restored)
         .build()
         .toByteArray();
   }

@@ -73,7 +73,7 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
     String source =
         new StartRule(localName, statuses, markPosition.selectHigher(local.highestPosition()))
             .chooseWitnessedSource();
-    List<String> intactVoters = listIntactVoters();
+    List<String> intactVoters = selectVoters(ReplicaStatus::intact);
     if (!local.intact() || !getStatus(source).configuration().isMajorityIn(intactVoters)) {
       throw createWaitError(
           "only "
@@ -88,8 +88,8 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
     return checkSource(localName);
   }
 
-  List<String> listIntactVoters() {
-    return selectVoters(ReplicaStatus::intact);
+  List<String> listUnrestoredVoters() {
+    return selectVoters(status -> status.intact() && !status.restored());
   }
 
   /** Returns whether this voter's own log is damaged, or ends before its mark. */

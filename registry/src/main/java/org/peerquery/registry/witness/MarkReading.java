@@ -49,11 +49,11 @@ public final class MarkReading {
   }
 
   /**
-   * Returns whether {@code intactVoters} include one of each majority that {@code peer resume} can
-   * have let go on without the witnesses that answered.
+   * Returns whether {@code voters} include one of each majority that {@code peer resume} can have
+   * let go on without the witnesses that answered.
    */
-  public boolean excludesResumption(Collection<String> intactVoters) {
-    return mark.policy().groups().stream().allMatch(group -> group.hasVoterQuorum(intactVoters));
+  public boolean excludesResumption(Collection<String> voters) {
+    return mark.policy().groups().stream().allMatch(group -> group.hasVoterQuorum(voters));
   }
 
   Mark getMark() {

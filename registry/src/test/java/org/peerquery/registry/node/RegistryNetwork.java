@@ -38,6 +38,7 @@ import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Address;
@@ -173,6 +174,12 @@ public final class RegistryNetwork implements AutoCloseable {
   void restoreState(String name) throws IOException {
     Files.move(resolveState(name), Files.createTempDirectory(directory, "replaced").resolve(name));
     copyTree(directory.resolve(name + ".backup"), resolveState(name));
+  }
+
+  /** Restores as the revert of a whole file system does, which the files' stamps do not show. */
+  void revertFileSystem(String name) throws IOException {
+    restoreState(name);
+    new FileStamp(resolveLog(name).resolveSibling("witnesses")).saveStamp();
   }
 
   /** Makes a stopped member forget the versions that it has seen, as the loss of its disk does. */

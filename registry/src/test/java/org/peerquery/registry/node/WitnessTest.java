@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.ErrorCode;
@@ -246,14 +247,16 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void changeAfterAResumptionSurvivesOneOldOrEmptyDisk(boolean isEmpty) throws IOException {
+  @CsvSource({"a, false, '[b, c]'", "a, true, '[b, c]'", "a b, false, [c]"})
+  void changeAfterAResumptionSurvivesOldOrEmptyDisks(
+      String restored, boolean isEmpty, String absent) throws IOException {
     long firstVersion = network.putEdit("a", "jena", 0);
     VOTERS.forEach(voter -> network.awaitVersion(voter, firstVersion));
     String lost = loseSite(8);
-    network.stopNodes("a");
+    network.stopNodes("a b");
     network.backUpState("a");
-    network.startNodes("a").getNode("b").resumeVoters(createDeadline()).join();
+    network.backUpState("b");
+    network.startNodes("a b").getNode("c").resumeVoters(createDeadline()).join();
     long version = network.putEdit("a", "jena", 1);
     network.stopNodes("a b c");
     for (String member : MEMBERS.split(" ", -1)) {
@@ -261,14 +264,19 @@ class WitnessTest {
         network.stopNodes(member);
       }
     }
-    network.restoreState("a");
+    for (String voter : restored.split(" ", -1)) {
+      network.restoreState(voter);
+    }
     if (isEmpty) {
       Files.delete(network.resolveLog("a"));
     }
 
-    network.startNodes(lost + " a d e").awaitOutage("d", "Voter 'a' answers, but it needs [b, c]");
+    network
+        .startNodes(lost + " d e " + restored)
+        .awaitOutage("d", "Voter 'a' answers, but it needs " + absent);
 
-    assertThat(network.startNodes("b c").awaitConfirmation("d")).isEqualTo(version);
+    network.startNodes(absent.replaceAll("[^a-z ]", ""));
+    assertThat(network.awaitConfirmation("d")).isEqualTo(version);
   }
 
   @Test

@@ -277,7 +277,8 @@ class LogStoreTest {
                     Configuration.UNKNOWN,
                     List.of("bonn"),
                     "bonn",
-                    1)
+                    1,
+                    false)
                 .encodeStatus(),
             StateReads.encodeDeltaRequest(new Versions(1, 1), 1),
             StateReads.encodeHistoryRequest(new Change.Key(Change.Kind.MEMBER, "bonn"), 1, 1));

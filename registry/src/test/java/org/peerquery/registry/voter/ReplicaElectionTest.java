@@ -115,7 +115,8 @@ class ReplicaElectionTest {
         Configuration.UNKNOWN,
         List.of(),
         candidate,
-        0);
+        0,
+        false);
   }
 
   /**

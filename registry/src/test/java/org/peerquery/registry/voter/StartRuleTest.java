@@ -37,7 +37,8 @@ class StartRuleTest {
               new Configuration(0, voters),
               members,
               "",
-              0));
+              0,
+              false));
     }
     return new StartRule("a", statuses, new LogPosition(1, markIndex));
   }
