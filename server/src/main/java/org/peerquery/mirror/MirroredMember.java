@@ -92,8 +92,8 @@ final class MirroredMember implements AutoCloseable {
   private long outdatedCopyId;
 
   /**
-   * The lowest manifest version that can commit the last staged snapshot. Confined to {@code
-   * thread}.
+   * The lowest manifest version that can commit the last staged snapshot, or 0 once that is
+   * decided. Confined to {@code thread}.
    */
   private long stagedVersion;
 
@@ -257,6 +257,16 @@ final class MirroredMember implements AutoCloseable {
         eraseReplaced(Manifests.EMPTY);
       }
       throw e;
+    }
+    if (manifests.getManifestVersion(owner) >= stagedVersion) {
+      stagedVersion = 0;
+    }
+    // A recovery can lose all manifests of the owner, and then none ever replaces its copies.
+    if (stagedVersion == 0
+        && !manifests.byMember().containsKey(owner)
+        && manifests.dataVersion() >= Manifests.RECOVERY_GAP) {
+      deleteAllCopies();
+      return RepeatedTask.NEVER;
     }
     Manifest manifest = findAssignment(manifests);
     boolean awaitsManifest =

@@ -53,6 +53,9 @@ public final class MirrorNetwork implements AutoCloseable {
   /** The local manifests of the members that are partitioned from the voters. */
   final Map<String, Manifests> staleManifests = new ConcurrentHashMap<>();
 
+  /** If it is set, each read of the voters' manifests returns this. */
+  volatile Manifests recoveredManifests;
+
   public record Node(RunningNode running, SnapshotStore store, MirrorService service) {
     public RegistryNode getRegistry() {
       return running.registry();
@@ -140,6 +143,9 @@ public final class MirrorNetwork implements AutoCloseable {
               if (method.getName().equals("getLocalManifests")
                   && staleManifests.containsKey(name)) {
                 return staleManifests.get(name);
+              }
+              if (method.getName().equals("readManifests") && recoveredManifests != null) {
+                return CompletableFuture.completedFuture(recoveredManifests);
               }
               if (method.getName().equals("readManifests") && staleManifests.containsKey(name)) {
                 return CompletableFuture.failedFuture(

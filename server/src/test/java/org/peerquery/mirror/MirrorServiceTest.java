@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -311,6 +312,22 @@ final class MirrorServiceTest {
     Thread.sleep(1_000);
     assertThat(readManifests().findSnapshotManifest("jena").mirrors().holders()).contains("gotha");
     network.reportPermission.complete(true);
+  }
+
+  @Test
+  void mirrorErasesTheCopyOfAnOwnerWhoseManifestsARecoveryHasLost() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    publishSnapshot();
+    network.stopNode("gotha");
+    network.stopNode("jena");
+    assertThat(network.storesText("gotha", SECRET)).isTrue();
+
+    network.recoveredManifests = new Manifests(Manifests.RECOVERY_GAP, Map.of());
+    network.staleManifests.put("gotha", network.recoveredManifests);
+    startMirrors("gotha");
+
+    waitUntil("gotha erases its copy", () -> !network.storesText("gotha", SECRET));
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
+import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.upgrade.Version1Files;
 import org.peerquery.transport.Address;
@@ -158,6 +159,10 @@ public final class MemberDirectory implements AddressBook {
         resolveFile(stateDirectory),
         RecordFile.encodeFile(
             records.stream().map(record -> record.toProto().toByteArray()).toList()));
+    // No listed member can expose a backup of this file, so its voter checks the stamp.
+    if (records.getFirst().members().size() == 1) {
+      new FileStamp(resolveFile(stateDirectory)).saveStamp();
+    }
   }
 
   @Override
@@ -292,6 +297,6 @@ public final class MemberDirectory implements AddressBook {
   }
 
   private static Path resolveFile(Path stateDirectory) {
-    return DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("members");
+    return DurableFiles.resolveMemberFile(stateDirectory);
   }
 }

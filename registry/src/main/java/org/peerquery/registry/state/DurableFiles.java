@@ -18,6 +18,11 @@ public final class DurableFiles {
     return stateDirectory.resolve("registry");
   }
 
+  /** Returns the file in {@code stateDirectory} that holds the member directory. */
+  public static Path resolveMemberFile(Path stateDirectory) {
+    return resolveRegistryDirectory(stateDirectory).resolve("members");
+  }
+
   /** Replaces {@code file} atomically. The new content is durable on return. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());

@@ -12,6 +12,7 @@ import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.witness.MarkReading;
 import org.peerquery.registry.witness.MarkRegister;
 import org.peerquery.transport.Member;
@@ -33,6 +34,7 @@ final class Recovery {
   private final LogStore store;
   private final MarkRegister marks;
   private final Supplier<Directory> directories;
+  private final FileStamp memberFileStamp;
   private final String localName;
   private final Map<String, Versions> seenVersionByMember = new HashMap<>();
   private @Nullable Deadline gracePeriod;
@@ -42,11 +44,16 @@ final class Recovery {
   private boolean isLogComplete;
 
   Recovery(
-      Transport transport, LogStore store, MarkRegister marks, Supplier<Directory> directories) {
+      Transport transport,
+      LogStore store,
+      MarkRegister marks,
+      Supplier<Directory> directories,
+      FileStamp memberFileStamp) {
     this.transport = transport;
     this.store = store;
     this.marks = marks;
     this.directories = directories;
+    this.memberFileStamp = memberFileStamp;
     this.localName = transport.getLocalName();
   }
 
@@ -75,6 +82,7 @@ final class Recovery {
       image = getComparedLog(rule, reading, hasWaited);
     }
     checkLogVersion(image, localName, new Versions(directoryVersion, 0));
+    checkSoleMemberNotRestored();
     Endpoint endpoint = getEndpoint(image);
     // A lost disk may have held a vote in the newest term, so this voter casts no other in it.
     // Without witnesses, a vote in a later term is not counted; see VoteVerifier.
@@ -143,6 +151,20 @@ final class Recovery {
               + voters
               + " are too few to detect an old disk, and no other member answered; start one, or copy registry/members to a stopped one whose gateway has moved. If no voter was restored from a backup, run 'peerquery peer resume' at a voter, or else see 'peerquery peer recover --help'");
     }
+  }
+
+  /** A founder's backup from before all joins equals a new network, except for its stamp. */
+  private void checkSoleMemberNotRestored() throws IOException {
+    if (hasRecovered
+        || directories.get().members().size() > 1
+        || !memberFileStamp.isFileRestored()) {
+      return;
+    }
+    if (!marks.isResuming()) {
+      throw StartRule.createWaitError(
+          "its state directory was restored or copied, and lists no other member. If any has joined since, stop this peer and copy registry/members from one; otherwise run 'peerquery peer resume'");
+    }
+    memberFileStamp.saveStamp();
   }
 
   private static void checkLogVersion(LogImage image, String member, Versions seen) {

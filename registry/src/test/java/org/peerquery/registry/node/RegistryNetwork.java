@@ -180,6 +180,7 @@ public final class RegistryNetwork implements AutoCloseable {
   void revertFileSystem(String name) throws IOException {
     restoreState(name);
     new FileStamp(resolveLog(name).resolveSibling("witnesses")).saveStamp();
+    new FileStamp(resolveLog(name).resolveSibling("members")).saveStamp();
   }
 
   /** Makes a stopped member forget the versions that it has seen, as the loss of its disk does. */

@@ -377,6 +377,23 @@ class RestoredDiskTest {
   }
 
   @Test
+  void restoredFounderWithoutOtherMembersStartsOnlyOnCommand() throws IOException {
+    try (RegistryNetwork founded =
+        new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {
+      long version = founded.startNodes("founder").awaitConfirmation("founder");
+      founded.stopNodes("founder");
+      founded.backUpState("founder");
+      founded.restoreState("founder");
+
+      founded.startNodes("founder").awaitOutage("founder", "lists no other member");
+
+      founded.getNode("founder").resumeVoters(createDeadline()).join();
+      founded.stopNodes("founder");
+      assertThat(founded.startNodes("founder").awaitConfirmation("founder")).isEqualTo(version);
+    }
+  }
+
+  @Test
   void restoredFounderStopsAlthoughItSignedTheJoinOfNoVoter() throws IOException {
     try (RegistryNetwork founded =
         new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {
@@ -401,7 +418,7 @@ class RestoredDiskTest {
   private static void restoreFounderAndAwaitStop(RegistryNetwork founded, String voter)
       throws IOException {
     founded.stopNodes("founder");
-    founded.restoreState("founder");
+    founded.revertFileSystem("founder");
     founded.startNodes("founder");
     // The founder counts as down 50 s after its last poll.
     Deadline deadline = Deadline.afterMillis(150_000);
