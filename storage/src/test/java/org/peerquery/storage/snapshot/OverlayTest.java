@@ -243,6 +243,20 @@ class OverlayTest {
     checkSnapshots();
   }
 
+  @Test
+  void replacementOfAnOverlayThatDidNotOpenDeletesItsBaseFile() throws Exception {
+    Snapshot second = publishChange(first, "DELETE FROM letter WHERE id = 5");
+    Path baseFile = second.getBaseFile();
+    store.close();
+    Files.writeString(second.getFile(), "damaged");
+    openStore();
+    assertThat(baseFile).exists();
+
+    assertThat(publishChange(null, "").getId()).isEqualTo(second.getId());
+
+    assertThat(baseFile).doesNotExist();
+  }
+
   private static String formatInsert(int firstId, int lastId) {
     return "WITH RECURSIVE n(i) AS (SELECT "
         + firstId
