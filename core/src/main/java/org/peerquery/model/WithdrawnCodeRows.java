@@ -118,9 +118,10 @@ public final class WithdrawnCodeRows {
     Set<String> suspendedPeers =
         view.unreadablePeers().keySet().stream()
             .filter(
-                peer ->
-                    view.manifests().byMember().get(peer) instanceof Manifest manifest
-                        && manifest.isSuspended())
+                peer -> {
+                  Manifest manifest = view.manifests().byMember().get(peer);
+                  return manifest != null && manifest.isSuspended();
+                })
             .collect(Collectors.toSet());
     if (suspendedPeers.isEmpty()) {
       return view;
