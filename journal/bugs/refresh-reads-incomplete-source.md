@@ -13,5 +13,5 @@
 | An upgrade did not read unchanged files again. | The release was taken from a jar whose version has no commit. | It is `Release.VERSION`. | None; read in the code |
 | Under systemd each refresh failed. | `ProtectSystem=full` covers `/etc/peerquery`. | `ReadWritePaths`. systemd itself was not run. | `systemd_unit_blocks_source_refresh.py` |
 
-- **Test.** `XmlRefreshTest` fails in each case without the fix. The last two rows have no test. The scripts exit with 0.
+- **Test.** `XmlRefreshTest` fails in each case without the fix. The last two rows have no test in the repository. The scripts exit with 0.
 - **Cost.** An import with other files needs an edit of `source` first. A catalog that is moved over the old one is still replaced from `source`, so the command no longer advises that.

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
 
 /**
  * Reads a column whose type a refresh keeps. A cell has the value that the formats of the last
@@ -23,6 +24,7 @@ final class KeptFormat {
   /** The first cell that a format reads differently from {@link #keptFormats}. */
   private final Map<CellFormat, String> disagreements = new HashMap<>();
 
+  private boolean isDeclared;
   private boolean hasKeptCell;
   private @Nullable String firstOtherCell;
   private boolean hasPossibleIdentifier;
@@ -30,6 +32,7 @@ final class KeptFormat {
   /** {@code allFormats} are those of the column's type, and not empty. */
   KeptFormat(KeptTable.Column column, List<CellFormat> allFormats) {
     this.column = column;
+    this.isDeclared = column.isDeclared();
     this.allFormats = allFormats;
     List<CellFormat> recorded =
         allFormats.stream().filter(format -> column.formats().contains(format.option())).toList();
@@ -78,6 +81,8 @@ final class KeptFormat {
     }
     if (!hasKeptCell && firstOtherCell != null && !commonFormats.isEmpty()) {
       keptFormats = commonFormats;
+      // An export that respells all dates, as to 1793/05/13, has not made identifiers of them.
+      isDeclared |= column.type() == ValueType.DATE;
     }
     return new CellFormat(column.type(), "", this::parseCell, _ -> false);
   }
@@ -89,12 +94,12 @@ final class KeptFormat {
         column.type(),
         header,
         keptFormats.stream().map(CellFormat::option).toList(),
-        column.header() == null ? hasPossibleIdentifier : column.isDeclared());
+        isDeclared || (column.header() == null && hasPossibleIdentifier));
   }
 
   /** An earlier release did not record whether the member chose the type. */
   private boolean allowsIdentifiers() {
-    return column.isDeclared() || column.header() == null;
+    return isDeclared || column.header() == null;
   }
 
   private @Nullable Object parseCell(String text) {
