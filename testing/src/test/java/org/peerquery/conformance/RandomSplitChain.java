@@ -24,6 +24,8 @@ final class RandomSplitChain {
     NATURAL,
     /** A unique column that is not the primary key. */
     REFERENCED,
+    /** A {@code records} entry instead of a primary key. */
+    RECORDS,
     COMPOSITE
   }
 
@@ -57,7 +59,7 @@ final class RandomSplitChain {
       Peer target =
           new Peer(
               "p" + index, form, index == hopCount || random.nextBoolean(), random.nextBoolean());
-      addMapping(source, target);
+      addMapping(source, target, index);
       source = addPeer(target);
       // A query joins an unscoped natural key by value.
       if (target.hasPartyTable() && (form == KeyForm.SURROGATE || target.isScoped())) {
@@ -70,7 +72,7 @@ final class RandomSplitChain {
   private static List<String> listKeyColumns(Peer peer) {
     return switch (peer.form()) {
       case SURROGATE -> List.of("unit_id");
-      case SHEET, NATURAL, REFERENCED -> List.of("code");
+      case SHEET, NATURAL, REFERENCED, RECORDS -> List.of("code");
       case COMPOSITE -> List.of("fonds", "num");
     };
   }
@@ -81,7 +83,7 @@ final class RandomSplitChain {
         peer.form() == KeyForm.SURROGATE ? "unit_id INTEGER" : key.replace(",", " TEXT,") + " TEXT";
     String constraint =
         switch (peer.form()) {
-          case SHEET -> "";
+          case SHEET, RECORDS -> "";
           case REFERENCED -> ", UNIQUE (code)";
           case SURROGATE, NATURAL, COMPOSITE -> ", PRIMARY KEY (" + key + ")";
         };
@@ -110,6 +112,9 @@ final class RandomSplitChain {
           "%s: [unit.%s]\n"
               .formatted(peer.isScoped() ? "peer_scoped" : "shared", key.replace(", ", ", unit."));
     }
+    if (peer.form() == KeyForm.RECORDS) {
+      config += "records: {unit: code}\n";
+    }
     caseFilePeers.put(peer.name(), new CaseFile.Peer(sql.toString(), config));
     return peer;
   }
@@ -119,7 +124,7 @@ final class RandomSplitChain {
     String key =
         switch (peer.form()) {
           case SURROGATE -> String.valueOf(number);
-          case SHEET, NATURAL, REFERENCED -> "'A/" + number + "'";
+          case SHEET, NATURAL, REFERENCED, RECORDS -> "'A/" + number + "'";
           case COMPOSITE -> "'A', '" + number + "'";
         };
     sql.add(
@@ -178,7 +183,7 @@ final class RandomSplitChain {
         : code;
   }
 
-  private void addMapping(Peer source, Peer target) {
+  private void addMapping(Peer source, Peer target, int hopIndex) {
     // A natural key for a child row of a surrogate layout comes from the box of its letter.
     boolean joinsChildren =
         source.form() == KeyForm.SURROGATE && target.form() != KeyForm.SURROGATE;
@@ -223,7 +228,12 @@ final class RandomSplitChain {
               : insert.formatted("note", formatKey(source, target, "n"), "n.body", notes));
     }
     Collections.shuffle(rules, random);
-    boolean isByRow = source.form() == KeyForm.SHEET || joinsChildren || random.nextBoolean();
+    // Without SET KEYS, rows with one value in a records entry are one record.
+    boolean isByRow =
+        source.form() == KeyForm.SHEET
+            || joinsChildren
+            || random.nextBoolean()
+            || (source.form() == KeyForm.RECORDS && hopIndex > 2);
     mappings.put(
         source.name() + "_to_" + target.name(),
         (isByRow ? "SET KEYS BY ROW;\n" : "") + String.join("", rules));
