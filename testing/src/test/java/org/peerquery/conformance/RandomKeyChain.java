@@ -42,8 +42,6 @@ final class RandomKeyChain {
    */
   private boolean isOnCycle;
 
-  private boolean hasCycle;
-
   RandomKeyChain(int seed) {
     this.seed = seed;
     random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -51,7 +49,7 @@ final class RandomKeyChain {
 
   CaseFile drawCase() {
     int hopCount = 2 + random.nextInt(MAX_HOP_COUNT - 1);
-    hasCycle = random.nextInt(3) == 0;
+    boolean hasCycle = random.nextInt(3) == 0;
     int cycleStart =
         hasCycle ? Math.max(1, hopCount - 1 - random.nextInt(MAX_CYCLE_LENGTH - 1)) : hopCount;
     List<Peer> peers = new ArrayList<>(List.of(addPeer("p0", KeyForm.FLAT)));
@@ -73,14 +71,6 @@ final class RandomKeyChain {
       queries.add(drawQuery(peers.get(index), letters.subList(0, letterCount)));
     }
     return new CaseFile("chain" + seed, null, caseFilePeers, mappings, queries);
-  }
-
-  /**
-   * Returns whether each answer must be complete. Rewriting need not close on a cycle, and the
-   * chase that then completes an answer passes no network-scoped mapping.
-   */
-  boolean guaranteesCompleteAnswers() {
-    return !hasCycle || mappings.values().stream().noneMatch(sql -> sql.startsWith(NETWORK_SCOPE));
   }
 
   private String drawOne(String... choices) {

@@ -1,5 +1,6 @@
 package org.peerquery.lint;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.peerquery.lint.sample.RowSource;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
@@ -46,11 +48,18 @@ public final class LintGraphValidator implements GraphValidator {
   @Override
   public List<String> checkEdit(
       MappingGraph graph, Collection<String> names, MappingGraph previous) {
-    return names.isEmpty()
-        ? List.of()
-        : applyVerdict(
+    if (names.isEmpty()) {
+      return List.of();
+    }
+    List<String> warnings =
+        new ArrayList<>(
+            ScopeCostCheck.checkMappings(
+                graph, names, previous, Deadline.afterMillis(ScopeCostCheck.TIMEOUT_MILLIS)));
+    warnings.addAll(
+        applyVerdict(
             Objects.requireNonNull(graph.mappings().get(names.iterator().next())).target(),
-            MappingChecker.checkEdits(graph, names, previous, rows.get()));
+            MappingChecker.checkEdits(graph, names, previous, rows.get())));
+    return warnings;
   }
 
   @Override
