@@ -6,6 +6,7 @@ import java.util.Collection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.MappingSpec;
@@ -46,6 +47,12 @@ final class NetworkScopeCostTest {
     assertThat(plans).filteredOn(plan -> !plan.subqueries().isEmpty()).hasSize(1);
     assertThat(plans.stream().flatMap(plan -> plan.warnings().stream()))
         .anyMatch(warning -> warning.contains("'peberg' produce more joins"));
+  }
+
+  @Test
+  @ExpectedToFail("each variant of the join on authority numbers needs a search of its own")
+  void unrefusedJoinWithManyVariantsListsNoMember() {
+    assertThat(planQuery("peberg_to_tifeld")).allMatch(plan -> plan.unplanned().isEmpty());
   }
 
   private Collection<GoalPlan> planQuery(String scopedMapping) {
