@@ -1,6 +1,12 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
 
 import java.nio.file.Files;
 import java.util.HashSet;
@@ -10,6 +16,8 @@ import java.util.Set;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 class ServerHierarchyTest extends ServerEngineFixture {
   private static final String SETTINGS = "tables: [unit]\nhierarchies: {unit: parent_id}";
@@ -34,6 +42,49 @@ class ServerHierarchyTest extends ServerEngineFixture {
       Set<List<?>> pairs = new HashSet<>();
       catalog.scanTable(1, row -> pairs.add(row.toList().subList(0, 2)));
       assertThat(pairs).isEqualTo(expected);
+    }
+  }
+
+  /** Each parent is stored in another spelling than its key, or is a placeholder for NULL. */
+  @Test
+  void walksThePublishedValues() throws Exception {
+    int[] parents = new Random(2).ints(60, 0, 65).toArray();
+    parents[1] = 0;
+    for (boolean isText : new boolean[] {true, false}) {
+      String prefix = isText ? "\u00fc" : "";
+      Set<String> expected = new HashSet<>();
+      StringJoiner rows = new StringJoiner(", ");
+      for (int row = 0; row < parents.length; row++) {
+        rows.add(
+            "('%s%d', '%s%d')".formatted(prefix, row, isText ? "u\u0308" : "00", parents[row]));
+        int ancestor = row;
+        while (ancestor < parents.length
+            && expected.add("[%s%d, %s%d]".formatted(prefix, row, prefix, ancestor))
+            && parents[ancestor] != 0) {
+          ancestor = parents[ancestor];
+        }
+      }
+      String sql =
+          "CREATE TABLE unit (id VARCHAR(9), parent_id VARCHAR(9)); INSERT INTO unit VALUES "
+              + rows;
+      String settings =
+          SETTINGS
+              + "\nprimary_keys: {unit: id}\nnull_values: {unit.parent_id: ['%s0']}\n"
+                  .formatted(prefix)
+              + (isText ? "" : "types: {unit.id: integer, unit.parent_id: integer}");
+      for (Catalog catalog :
+          List.of(
+              createCatalog("spelled_" + isText, sql, settings),
+              SqliteFixture.createCatalog(directory.resolve("sqlite_" + isText), sql, settings))) {
+        assertThat(SqliteFixture.scanRows(catalog, 1))
+            .containsExactlyInAnyOrderElementsOf(expected);
+        Task task =
+            createTask(
+                catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(1, 0, 1)), 0, 1));
+        try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+          assertThat(formatRows(runTask(evaluator, task))).hasSameElementsAs(expected);
+        }
+      }
     }
   }
 

@@ -1,10 +1,13 @@
 package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Hierarchies;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.connector.ProbeMethod;
 
 /**
  * An entry of {@code hierarchies}. It is published as a view of the pairs of a row and its
@@ -22,6 +25,43 @@ record Hierarchy(TableColumn key, TableColumn parent) {
     return key == null || key.equals(parent) || !key.table().equals(parent.table())
         ? null
         : new Hierarchy(key, parent);
+  }
+
+  /**
+   * Returns {@code view} with the pairs of the published values of {@code table}. The view's SQL
+   * compares the stored ones, which {@code types}, {@code null_values} and normalization change.
+   * That SQL remains only if {@code table} or the view is not published with both columns.
+   */
+  PublishedTable walkPublishedValues(PublishedTable view, PublishedTable table) {
+    List<String> names = table.columns().stream().map(column -> column.stored().name()).toList();
+    int keyIndex = names.indexOf(key.column().name());
+    int parentIndex = names.indexOf(parent.column().name());
+    if (keyIndex < 0 || parentIndex < 0 || view.columns().size() != 2) {
+      return view;
+    }
+    PublishedColumn keyColumn = table.columns().get(keyIndex);
+    List<PublishedColumn> columns = new ArrayList<>();
+    for (PublishedColumn column : view.columns()) {
+      StoredColumn stored =
+          column
+              .stored()
+              .withReadSql(keyColumn.stored().storage(), column.stored().readSql(), false)
+              .withComparison(StoredColumn.NO_PROBE, IndexUse.NONE, null);
+      columns.add(
+          new PublishedColumn(
+              stored, column.type(), column.nullValues(), ProbeMethod.NONE, keyColumn.spellings()));
+    }
+    return new PublishedTable(
+        view.index(),
+        view.isVolatile() || table.isVolatile(),
+        view.fromSql(),
+        List.copyOf(columns),
+        view.signature(),
+        view.digestsBySourceSql(),
+        List.of(),
+        List.of(),
+        List.of(),
+        new AncestorCursor.Source(table, keyIndex, parentIndex));
   }
 
   /** Walks up through the key's index. {@code UNION} ends the walk if the parents form a cycle. */

@@ -21,6 +21,7 @@ import org.peerquery.model.Row;
  * @param keyMonitors one for each way in which a column of the primary key can stop being unique
  * @param textKey the columns of the database's primary key, if a {@link NormalFormMonitor} applies
  * @param spellingChecks those whose map applies to one of its columns
+ * @param hierarchy if not null, the rows come from an {@link AncestorCursor} on this source
  */
 public record PublishedTable(
     int index,
@@ -31,7 +32,8 @@ public record PublishedTable(
     Map<String, Long> digestsBySourceSql,
     List<KeyMonitor> keyMonitors,
     List<Integer> textKey,
-    List<SpellingCheck> spellingChecks) {
+    List<SpellingCheck> spellingChecks,
+    AncestorCursor.@Nullable Source hierarchy) {
   /**
    * Of two rows whose different keys read alike in {@code column}, at least one has another value
    * in {@code expected}. So a reader needs the {@link Schema.KeyCheck} only for such a row.
@@ -53,7 +55,8 @@ public record PublishedTable(
         Map.of(fromSql, 0L),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   /**
@@ -80,7 +83,8 @@ public record PublishedTable(
         Map.copyOf(digests),
         keyMonitors,
         textKey,
-        Stream.concat(spellingChecks.stream(), Stream.of(check)).toList());
+        Stream.concat(spellingChecks.stream(), Stream.of(check)).toList(),
+        hierarchy);
   }
 
   /**

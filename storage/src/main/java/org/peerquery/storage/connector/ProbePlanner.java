@@ -19,6 +19,7 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.snapshot.SnapshotProbes;
 
 /** Chooses the probes that together return every row whose value in one column is in a domain. */
@@ -77,6 +78,9 @@ public final class ProbePlanner {
   /** Plans the probes for the rows whose value is in {@code domain} before any respelling. */
   private static List<Probe> planStoredProbes(
       PublishedColumn column, int columnIndex, Domain domain, boolean needsMixedSpellings) {
+    if (column.stored().probeSql().equals(StoredColumn.NO_PROBE)) {
+      return SCAN;
+    }
     List<Probe> periodProbes = PeriodProbes.planProbes(column, columnIndex, domain);
     if (periodProbes != null) {
       return periodProbes;

@@ -72,23 +72,33 @@ public final class TableReader {
     List<PublishedTable> tables = new ArrayList<>();
     for (PublishedTable table : schema.tables()) {
       if (subquery.readsTable(table.index())) {
-        tables.addAll(
-            subquery.getUsedColumns(table.index()).get(table.columns().size())
-                ? RecordCursor.listSourceTables(schema, table)
-                : List.of(table));
+        tables.add(table);
+        tables.addAll(listIndirectSources(subquery, schema, table));
       }
     }
     return tables;
   }
 
-  /** Returns whether {@code subquery} reads records that {@code source} can take part in naming. */
-  public static boolean readsRecordsFrom(
+  /** Returns whether {@code subquery} can read columns of {@code source} that it does not name. */
+  public static boolean readsIndirectly(
       CompiledSubquery subquery, Schema schema, PublishedTable source) {
     return schema.tables().stream()
         .filter(table -> subquery.readsTable(table.index()))
-        .filter(table -> subquery.getUsedColumns(table.index()).get(table.columns().size()))
-        .flatMap(table -> RecordCursor.listSourceTables(schema, table).stream())
+        .flatMap(table -> listIndirectSources(subquery, schema, table).stream())
         .anyMatch(table -> table.index() == source.index());
+  }
+
+  /** Returns the tables from which the records or the pairs of {@code table} are computed. */
+  private static List<PublishedTable> listIndirectSources(
+      CompiledSubquery subquery, Schema schema, PublishedTable table) {
+    List<PublishedTable> sources = new ArrayList<>();
+    if (subquery.getUsedColumns(table.index()).get(table.columns().size())) {
+      sources.addAll(RecordCursor.listSourceTables(schema, table));
+    }
+    if (table.hierarchy() != null) {
+      sources.add(table.hierarchy().table());
+    }
+    return sources;
   }
 
   /** Passes each row whose whole key or record is read to {@code monitor}. */

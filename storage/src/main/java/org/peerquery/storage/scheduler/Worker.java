@@ -573,17 +573,17 @@ public final class Worker implements AutoCloseable {
       if (table.spellingChecks().isEmpty()) {
         continue;
       }
-      boolean readsRecord = TableReader.readsRecordsFrom(subquery, getSchema(), table);
-      if (!readsRecord && !subquery.readsTable(table.index())) {
+      boolean readsAllColumns = TableReader.readsIndirectly(subquery, getSchema(), table);
+      if (!readsAllColumns && !subquery.readsTable(table.index())) {
         continue;
       }
-      BitSet columns = readsRecord ? new BitSet() : reader.getReadColumns(table.index());
+      BitSet columns = readsAllColumns ? new BitSet() : reader.getReadColumns(table.index());
       if (!table.isVolatile() && (session.isEmbedded() || session.findVersion() != null)) {
         attempt.setSharedWorkDeadline(Deadline.afterMillis(SPELLING_CHECK_TIMEOUT_MILLIS));
       }
       try {
         if (!catalog.verifySpellings(
-            session, table, column -> readsRecord || columns.get(column))) {
+            session, table, column -> readsAllColumns || columns.get(column))) {
           throw new Session.RewrittenException();
         }
       } finally {

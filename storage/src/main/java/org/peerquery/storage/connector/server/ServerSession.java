@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.storage.catalog.AncestorCursor;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.config.PeerConfig;
@@ -439,6 +440,9 @@ public final class ServerSession implements Session {
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    if (table.hierarchy() != null) {
+      return new AncestorCursor(this, table.hierarchy());
+    }
     Cursor prefetched = isReadingRows ? probeBatch.findRows(table, columns, probe) : null;
     if (prefetched != null) {
       return prefetched;

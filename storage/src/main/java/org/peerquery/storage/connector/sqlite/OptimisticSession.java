@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.DiskReserve;
+import org.peerquery.storage.catalog.AncestorCursor;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
@@ -219,6 +220,9 @@ public final class OptimisticSession implements Session {
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    if (table.hierarchy() != null) {
+      return new AncestorCursor(this, table.hierarchy());
+    }
     if (firstScan == null && !probe.usesIndex(table)) {
       firstScan = new SlowAccess.TableScan(table, probe);
     }
