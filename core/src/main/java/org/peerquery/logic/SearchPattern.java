@@ -4,11 +4,14 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.WordPattern.Word;
+import org.peerquery.model.Condition;
 import org.peerquery.model.TextNormalizer;
 
 /**
@@ -16,6 +19,9 @@ import org.peerquery.model.TextNormalizer;
  * return the candidates of {@link #listCandidateDomains}, which the coordinator then tests.
  */
 public record SearchPattern(List<Alternative> alternatives) {
+  /** Even with one searched column, a record can have any number of searched cells. */
+  static final int RECORD_CELL_COUNT = Integer.MAX_VALUE;
+
   private static final String QUOTES = "\"“”„«»";
 
   /** Group 1 is the minus sign, group 2 a quoted text, and group 3 an unquoted one. */
@@ -96,6 +102,21 @@ public record SearchPattern(List<Alternative> alternatives) {
     return alternatives.stream().flatMap(each -> each.required.stream()).distinct().toList();
   }
 
+  /** Lists the distinct required and excluded phrases. */
+  public List<Phrase> listPhrases() {
+    return alternatives.stream().flatMap(Alternative::streamPhrases).distinct().toList();
+  }
+
+  /** Returns the terms of {@code text} that begin with a minus sign, as a text of their own. */
+  public static String extractExclusions(String text) {
+    return TOKEN
+        .matcher(TextNormalizer.normalizeText(text, Normalizer.Form.NFKC))
+        .results()
+        .map(MatchResult::group)
+        .filter(token -> parsePattern(token).hasExclusions())
+        .collect(Collectors.joining(" "));
+  }
+
   public int countWords() {
     return alternatives.stream()
         .flatMap(Alternative::streamPhrases)
@@ -117,8 +138,33 @@ public record SearchPattern(List<Alternative> alternatives) {
                         || (each.required.size() == 1 && each.excluded.isEmpty())));
   }
 
+  /**
+   * Returns domains such that each candidate of {@code search} has one of its searched cells in one
+   * of them, or null if all rows are candidates.
+   */
+  public static @Nullable List<Domain> findCandidateDomains(Condition.Search search) {
+    SearchPattern pattern = parsePattern(search.text());
+    List<Alternative> alternatives = pattern.alternatives;
+    return switch (search.mode()) {
+      case ROW -> pattern.listCandidateDomains(search.operands().size());
+      case RECORD ->
+          alternatives.stream().anyMatch(each -> each.required.isEmpty())
+              ? null
+              : pattern.listCandidateDomains(RECORD_CELL_COUNT);
+      case ANY_EXCLUDED_PHRASE ->
+          listDomains(alternatives.stream().flatMap(each -> each.excluded.stream()).toList());
+      case ANY_PHRASE -> listDomains(pattern.listPhrases());
+    };
+  }
+
+  private static List<Domain> listDomains(List<Phrase> phrases) {
+    return new SearchPattern(
+            phrases.stream().distinct().map(each -> new Alternative(List.of(each), List.of())).toList())
+        .listCandidateDomains(1);
+  }
+
   /** Returns domains such that each matching row has one of its searched cells in one of them. */
-  public List<Domain> listCandidateDomains(int columnCount) {
+  private List<Domain> listCandidateDomains(int columnCount) {
     List<Domain> domains = new ArrayList<>();
     List<String> soleSpellings = new ArrayList<>();
     for (Alternative alternative : alternatives) {

@@ -110,12 +110,11 @@ public record WordPattern(List<Word> words, boolean negated) implements TextPatt
     return words;
   }
 
-  /** Fewer than half of a word's letters may change. */
   private static int computeEditCount(String spelling, String mark) {
     int length = spelling.codePointCount(0, spelling.length());
     int requestedCount =
         mark.length() > 1 ? mark.charAt(1) - '0' : length < MIN_LENGTH_FOR_TWO_EDITS ? 1 : 2;
-    return Math.min(Math.min(requestedCount, MAX_EDIT_COUNT), (length - 1) / 2);
+    return Math.min(requestedCount, MAX_EDIT_COUNT);
   }
 
   @Override

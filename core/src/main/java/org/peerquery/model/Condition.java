@@ -1,6 +1,7 @@
 package org.peerquery.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A type-checked condition in three-valued logic. Compared values are {@link Values canonical} and
@@ -47,14 +48,43 @@ public sealed interface Condition {
   /**
    * {@code SEARCH}. It occurs only as a conjunct of a query's {@code WHERE}.
    *
-   * @param records the record ids of the operands' tables, if an exclusion needs them to recognize
-   *     the copies of a row; else empty
+   * @param records the record columns by which other rows count for the tested one: that of the
+   *     first table in {@link Mode#RECORD}, those of the operands' tables if an exclusion needs
+   *     them, and else none
+   * @param distinguishingCells the further columns that tell apart the rows of one record
    */
-  record Search(List<Expression> operands, List<Expression> records, String text)
+  record Search(
+      List<Expression> operands,
+      List<Expression> records,
+      List<Expression> distinguishingCells,
+      String text,
+      Mode mode)
       implements Condition {
+    /** The last two are not written in SQL. They select the witnesses of {@link SearchScopes}. */
+    public enum Mode {
+      ROW,
+      RECORD,
+      ANY_EXCLUDED_PHRASE,
+      ANY_PHRASE
+    }
+
     public Search {
       operands = List.copyOf(operands);
       records = List.copyOf(records);
+      distinguishingCells = List.copyOf(distinguishingCells);
+    }
+
+    public boolean isRecordScoped() {
+      return mode == Mode.RECORD;
+    }
+
+    public List<Expression> listKeyExpressions() {
+      return Stream.of(operands, records, distinguishingCells).flatMap(List::stream).toList();
+    }
+
+    /** Returns the index of the record's id among {@code outputs}, or -1 without record scope. */
+    public int findRecordOutput(List<Expression> outputs) {
+      return isRecordScoped() ? outputs.indexOf(new Expression.Call(Records.ID_PART, records)) : -1;
     }
   }
 

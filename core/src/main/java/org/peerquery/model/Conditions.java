@@ -89,7 +89,9 @@ public final class Conditions {
           new Condition.Search(
               search.operands().stream().map(function).toList(),
               search.records().stream().map(function).toList(),
-              search.text());
+              search.distinguishingCells().stream().map(function).toList(),
+              search.text(),
+              search.mode());
       case Condition.Overlaps overlaps ->
           new Condition.Overlaps(function.apply(overlaps.operand()), overlaps.period());
       case Condition.Like like ->

@@ -24,6 +24,10 @@ public final class Records {
   /** Occurs neither in an id nor in a URL. */
   public static final String SEPARATOR = "\n";
 
+  /** Takes the id from a record cell. */
+  public static final ValueFunction ID_PART =
+      new ValueFunction.ParseText(List.of("", SEPARATOR, ""), 0);
+
   private static final char SEPARATOR_CHARACTER = '\n';
   private static final Pattern WEB_URL = Pattern.compile("(?i)https?://[^\\s\\p{Cc}\"<>]+");
   private static final int DIGEST_BYTES = 16;
@@ -71,6 +75,10 @@ public final class Records {
 
   public static String formatPrefix(String peer) {
     return peer + "/";
+  }
+
+  public static String getPeer(String recordId) {
+    return recordId.substring(0, recordId.indexOf('/'));
   }
 
   /**

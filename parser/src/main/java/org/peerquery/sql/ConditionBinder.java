@@ -11,13 +11,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.peerquery.logic.SearchPattern;
 import org.peerquery.logic.WordPattern;
+import org.peerquery.model.Column;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -237,7 +240,10 @@ final class ConditionBinder {
 
   private Condition bindSearch(Syntax.Call call) {
     expressions.requireQuery("SEARCH", call.line(), "use LIKE or ILIKE");
-    call.requireArgumentCount(2, "((column, ...), 'words')");
+    boolean isRecordScoped = call.arguments().size() == 3;
+    if (!isRecordScoped) {
+      call.requireArgumentCount(2, "((column, ...), 'words')");
+    }
     if (negationDepth > 0) {
       throw createUnsupported(
           call.line(), "NOT around SEARCH is not supported; exclude a word in its text, as -word");
@@ -269,19 +275,51 @@ final class ConditionBinder {
     }
     Object value =
         expressions
-            .bindValue(call.arguments().getLast())
+            .bindValue(call.arguments().get(1))
             .convertConstant(ValueType.TEXT, "the pattern of SEARCH");
     String text = value == null ? "" : (String) value;
     checkPatternSize(call, text, each -> SearchPattern.parsePattern(each).countWords());
     List<Expression> columns = List.copyOf(operands);
+    Scope scope = expressions.getScope();
+    List<Expression> records = new ArrayList<>();
+    List<Expression> distinguishingCells = new ArrayList<>();
+    if (isRecordScoped) {
+      if (!(call.arguments().getLast() instanceof Syntax.ColumnName alias)
+          || alias.table() != null
+          || scope.findFromIndex(alias.column(), call.line()) != 0) {
+        throw createInvalid(
+            call.line(),
+            "the third argument of SEARCH must be the name or alias of the first table in FROM, whose records it searches");
+      }
+      records.add(RecordFunctionBinder.createRecordColumn(scope, 0));
+    } else if (columns.size() > 1 && SearchPattern.parsePattern(text).hasExclusions()) {
+      for (int fromIndex : Expressions.listFromIndexes(columns)) {
+        records.add(RecordFunctionBinder.createRecordColumn(scope, fromIndex));
+        distinguishingCells.addAll(listDistinguishingCells(scope.getTable(fromIndex), fromIndex));
+      }
+      distinguishingCells.removeAll(columns);
+    }
     return new Condition.Search(
         columns,
-        columns.size() > 1 && SearchPattern.parsePattern(text).hasExclusions()
-            ? Expressions.listFromIndexes(columns).stream()
-                .map(index -> RecordFunctionBinder.createRecordId(expressions.getScope(), index))
-                .toList()
-            : List.of(),
-        text);
+        records,
+        distinguishingCells,
+        text,
+        isRecordScoped ? Condition.Search.Mode.RECORD : Condition.Search.Mode.ROW);
+  }
+
+  /**
+   * Lists the shared columns of a table whose rows are parts of a record, such as its persons. In
+   * another table, a differing cell more likely shows a path that converts it.
+   */
+  private static List<Expression> listDistinguishingCells(Table table, int fromIndex) {
+    boolean holdsParts =
+        table.primaryKey().size() > 1
+            || !table.getRecordKey().equals(table.primaryKey())
+            || (table.primaryKey().isEmpty() && table.columns().stream().anyMatch(Column::local));
+    return IntStream.range(0, holdsParts ? table.columns().size() : 0)
+        .filter(index -> !table.columns().get(index).local())
+        .<Expression>mapToObj(index -> new Expression.ColumnRef(fromIndex, index))
+        .toList();
   }
 
   private static void checkPatternSize(

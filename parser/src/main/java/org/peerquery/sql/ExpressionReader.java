@@ -179,14 +179,12 @@ final class ExpressionReader {
         line,
         name + "(argument, ...)");
     if (name.equals("SEARCH")
-        && arguments.size() == 2
+        && arguments.size() >= 2
         && arguments.getFirst() instanceof ParenthesedExpressionList<?> columns) {
-      return new Syntax.Call(
-          name,
-          List.of(
-              createCall(ConditionBinder.COLUMN_LIST, columns, line),
-              readOperand(arguments.getLast(), line)),
-          line);
+      List<Syntax> operands = new ArrayList<>();
+      operands.add(createCall(ConditionBinder.COLUMN_LIST, columns, line));
+      arguments.stream().skip(1).forEach(argument -> operands.add(readOperand(argument, line)));
+      return new Syntax.Call(name, operands, line);
     }
     return createCall(countsDistinct ? AggregationBinder.COUNT_DISTINCT : name, arguments, line);
   }

@@ -11,7 +11,6 @@ import org.peerquery.model.ValueType;
  */
 final class RecordFunctionBinder {
   private static final List<String> SEGMENTS = List.of("", Records.SEPARATOR, "");
-  private static final ValueFunction ID_PART = new ValueFunction.ParseText(SEGMENTS, 0);
 
   private RecordFunctionBinder() {}
 
@@ -29,7 +28,7 @@ final class RecordFunctionBinder {
     int fromIndex = scope.findFromIndex(alias.column(), call.line());
     Expression record = createRecordColumn(scope, fromIndex);
     return switch (call.name()) {
-      case "RECORD_ID" -> createCall(call, ID_PART, List.of(record));
+      case "RECORD_ID" -> createCall(call, Records.ID_PART, List.of(record));
       case "RECORD_PEER" ->
           createCall(
               call,
@@ -45,10 +44,10 @@ final class RecordFunctionBinder {
   }
 
   static Expression createRecordId(Scope scope, int fromIndex) {
-    return new Expression.Call(ID_PART, List.of(createRecordColumn(scope, fromIndex)));
+    return new Expression.Call(Records.ID_PART, List.of(createRecordColumn(scope, fromIndex)));
   }
 
-  private static Expression createRecordColumn(Scope scope, int fromIndex) {
+  static Expression createRecordColumn(Scope scope, int fromIndex) {
     return new Expression.ColumnRef(fromIndex, scope.getTable(fromIndex).columns().size());
   }
 

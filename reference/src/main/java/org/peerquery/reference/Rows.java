@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +97,21 @@ public final class Rows {
 
   /** Returns the order of the answer of {@code query}. */
   public static Comparator<Row> createComparator(Query query) {
+    return createComparator(query, List.of());
+  }
+
+  /** Also ranks the rows of one record together, which needs all {@code rows} of the answer. */
+  static Comparator<Row> createComparator(Query query, Collection<Row> rows) {
     List<SortKey> keys = query.orderBy();
     int index = keys.indexOf(SortKey.RELEVANCE);
     if (index < 0) {
       return createComparator(keys, query.columnNames().size());
     }
+    ToLongFunction<Row> scorer = SearchMatcher.createScorer(query, rows);
     Map<Row, Long> scores = new HashMap<>();
     return createComparator(keys.subList(0, index), 0)
         .thenComparingLong(
-            row -> -scores.computeIfAbsent(row, _ -> SearchMatcher.computeScore(query, row)))
+            row -> -scores.computeIfAbsent(row, scorer::applyAsLong))
         .thenComparing(
             createComparator(
                 keys.stream().filter(key -> !key.equals(SortKey.RELEVANCE)).toList(),

@@ -2,20 +2,27 @@ package org.peerquery.reference;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
+import org.peerquery.model.SearchScopes;
 import org.peerquery.model.Select;
 import org.peerquery.reference.WordMatcher.Word;
 
@@ -45,30 +52,36 @@ final class SearchMatcher {
 
   private SearchMatcher() {}
 
-  /** Returns {@code select} without its searches, and with their operands and records selected. */
-  static Select createInputSelect(Select select) {
-    List<Expression> outputs = new ArrayList<>(select.outputs());
-    for (Condition.Search search : Conditions.listSearches(select)) {
-      outputs.addAll(search.operands());
-      outputs.addAll(search.records());
+  /** Returns the rows of {@code select}. {@code evaluator} takes a select without searches. */
+  static List<Row> selectMatches(Select select, Function<Select, Collection<Row>> evaluator) {
+    List<Condition.Search> searches = Conditions.listSearches(select);
+    if (searches.isEmpty()) {
+      return List.copyOf(evaluator.apply(select));
     }
+    Select joined = SearchScopes.copySearchedTables(select);
+    List<Expression> outputs = new ArrayList<>(select.outputs());
+    Conditions.listSearches(joined).forEach(search -> outputs.addAll(search.listKeyExpressions()));
     Condition where =
         Conditions.mapComparisons(
-            select.where(), each -> each instanceof Condition.Search ? Condition.TRUE : each);
-    return new Select(select.from(), where, outputs, select.storedOnly());
-  }
-
-  /** Returns the rows of {@code select}, given those of {@link #createInputSelect}. */
-  static List<Row> selectMatches(Select select, Collection<Row> inputRows) {
-    List<Row> rows = new ArrayList<>(inputRows);
+            joined.where(), each -> each instanceof Condition.Search ? Condition.TRUE : each);
+    List<Row> rows =
+        new ArrayList<>(
+            Rows.removeSubsumed(
+                evaluator.apply(new Select(joined.from(), where, outputs, select.storedOnly()))));
     int start = select.outputs().size();
-    for (Condition.Search search : Conditions.listSearches(select)) {
+    for (Condition.Search search : searches) {
+      List<Row> witnesses = new ArrayList<>();
+      if (!search.records().isEmpty()) {
+        SearchScopes.listWitnessSelects(select, search)
+            .forEach(each -> witnesses.addAll(Rows.removeSubsumed(evaluator.apply(each))));
+      }
       int keyStart = start;
-      int keyEnd = start + search.operands().size() + search.records().size();
-      Set<Row> matchingKeys =
-          findMatchingKeys(
-              search, inputRows.stream().map(row -> sliceRow(row, keyStart, keyEnd)).toList());
-      rows.removeIf(row -> !matchingKeys.contains(sliceRow(row, keyStart, keyEnd)));
+      int keyEnd = start + search.listKeyExpressions().size();
+      Predicate<Row> test =
+          search.isRecordScoped()
+              ? createRecordTest(search, witnesses)
+              : createRowTest(search, witnesses);
+      rows.removeIf(row -> !test.test(sliceRow(row, keyStart, keyEnd)));
       start = keyEnd;
     }
     return rows.stream().map(row -> sliceRow(row, 0, select.outputs().size())).toList();
@@ -78,24 +91,78 @@ final class SearchMatcher {
     return new Row(row.toList().subList(start, end).toArray());
   }
 
-  /** A key has the searched cells, then their records. */
-  private static Set<Row> findMatchingKeys(Condition.Search search, List<Row> keys) {
+  /** A key has the searched cells, then their records, then the distinguishing cells. */
+  private static Predicate<Row> createRowTest(Condition.Search search, List<Row> witnesses) {
     int cellCount = search.operands().size();
-    List<Row> matches = new ArrayList<>();
+    Predicate<Row> test = _ -> false;
     for (List<Term> terms : parseAlternatives(search.text())) {
       Predicate<Row> hasExcluded =
           key -> terms.stream().anyMatch(term -> term.isExcluded && hasTerm(key, cellCount, term));
-      Predicate<Row> hasRequired =
-          key -> terms.stream().allMatch(term -> term.isExcluded || hasTerm(key, cellCount, term));
-      matches.addAll(
-          Rows.findUncovered(
-              keys.stream()
-                  .filter(key -> !Rows.findKnownColumns(sliceRow(key, 0, cellCount)).isEmpty())
-                  .filter(hasRequired)
-                  .toList(),
-              keys.stream().filter(hasExcluded).toList()));
+      List<Row> excluded = witnesses.stream().filter(hasExcluded).toList();
+      test =
+          test.or(
+              key ->
+                  terms.stream().allMatch(term -> term.isExcluded != hasTerm(key, cellCount, term))
+                      && excluded.stream().noneMatch(other -> isCopy(search, key, other)));
     }
-    return Set.copyOf(matches);
+    return test.and(key -> !Rows.findKnownColumns(sliceRow(key, 0, cellCount)).isEmpty());
+  }
+
+  private static boolean isCopy(Condition.Search search, Row key, Row other) {
+    int recordStart = search.operands().size();
+    int recordEnd = recordStart + search.records().size();
+    BitSet columns = Rows.findKnownColumns(key);
+    columns.and(Rows.findKnownColumns(other));
+    for (int column = recordStart; column < recordEnd; column++) {
+      if (key.get(column) instanceof String left && other.get(column) instanceof String right) {
+        String[] leftParts = left.split("/", -1);
+        String[] rightParts = right.split("/", -1);
+        columns.set(
+            column, !leftParts[0].equals(rightParts[0]) || leftParts[1].equals(rightParts[1]));
+      }
+    }
+    return !columns.get(recordStart, recordEnd).isEmpty()
+        && Rows.projectRow(key, columns).equals(Rows.projectRow(other, columns));
+  }
+
+  private static Predicate<Row> createRecordTest(Condition.Search search, List<Row> witnesses) {
+    int cellCount = search.operands().size();
+    List<List<Term>> alternatives = parseAlternatives(search.text());
+    Map<Row, List<Row>> witnessesByRecord =
+        witnesses.stream()
+            .collect(Collectors.groupingBy(row -> sliceRow(row, cellCount, cellCount + 1)));
+    return key -> {
+      List<Row> rows =
+          witnessesByRecord.getOrDefault(sliceRow(key, cellCount, cellCount + 1), List.of());
+      Predicate<Term> holds =
+          term -> term.isExcluded != rows.stream().anyMatch(row -> hasTerm(row, cellCount, term));
+      return alternatives.stream().anyMatch(terms -> terms.stream().allMatch(holds))
+          && alternatives.stream().anyMatch(terms -> hasLongestTerm(key, cellCount, terms));
+    };
+  }
+
+  /** Returns whether a cell has each word of the first longest required term, if there is one. */
+  private static boolean hasLongestTerm(Row key, int cellCount, List<Term> terms) {
+    return terms.stream()
+        .filter(term -> !term.isExcluded)
+        .min(Comparator.comparingInt(term -> -computeLength(term)))
+        .map(
+            term ->
+                sliceRow(key, 0, cellCount).toList().stream()
+                    .anyMatch(
+                        cell ->
+                            cell instanceof String text
+                                && term.words.stream()
+                                    .allMatch(word -> WordMatcher.hasPhrase(text, List.of(word)))))
+        .orElse(true);
+  }
+
+  /** Returns the length in half letters. A near spelling has none, and a prefix one less. */
+  private static int computeLength(Term term) {
+    return term.words.stream()
+        .filter(word -> word.maxEditCount() == 0)
+        .mapToInt(word -> 2 * word.spellings().getFirst().length() - (word.isPrefix() ? 1 : 0))
+        .sum();
   }
 
   private static boolean hasTerm(Row key, int cellCount, Term term) {
@@ -123,8 +190,24 @@ final class SearchMatcher {
     return alternatives;
   }
 
-  /** Returns the relevance of {@code row}, a result row of {@code query}. */
-  static long computeScore(Query query, Row row) {
+  /**
+   * Returns the relevance of a result row of {@code query}. In a search of records it is the best
+   * one among the {@code rows} with its record id.
+   */
+  static ToLongFunction<Row> createScorer(Query query, Collection<Row> rows) {
+    Select branch = query.branches().getFirst();
+    for (Condition.Search search : Conditions.listSearches(branch)) {
+      int column = search.findRecordOutput(branch.outputs());
+      if (column >= 0) {
+        Map<@Nullable Object, Long> scores = new HashMap<>();
+        rows.forEach(row -> scores.merge(row.get(column), computeScore(query, row), Math::max));
+        return row -> scores.getOrDefault(row.get(column), computeScore(query, row));
+      }
+    }
+    return row -> computeScore(query, row);
+  }
+
+  private static long computeScore(Query query, Row row) {
     int levelColumn =
         query.columnNames().stream()
             .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("^kind$", "level"))

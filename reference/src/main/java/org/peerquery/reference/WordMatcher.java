@@ -128,7 +128,7 @@ final class WordMatcher {
           default -> 2;
         };
     return new Word(
-        spellings, match.group(2).equals("*"), (int) Math.min(editCount, (length - 1) / 2));
+        spellings, match.group(2).equals("*"), editCount);
   }
 
   private static Stream<String> streamSpellings(MatchResult word) {

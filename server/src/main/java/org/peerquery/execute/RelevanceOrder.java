@@ -68,6 +68,7 @@ final class RelevanceOrder {
       deadlineCheck.run();
       scores[index] = order.computeScore(rows.get(index));
     }
+    shareRecordScores(query, rows, scores);
     long minScore = findMinScore(query, scores);
     List<Row> scoredRows = new ArrayList<>();
     for (int index = 0; index < scores.length; index++) {
@@ -84,6 +85,24 @@ final class RelevanceOrder {
                 .map(key -> key.equals(SortKey.RELEVANCE) ? new SortKey(scoreColumn, true) : key)
                 .toList()));
     return scoredRows.stream().map(row -> row.getPrefix(scoreColumn)).toList();
+  }
+
+  /** In a search of records, gives all rows of a selected record id the best of their scores. */
+  private static void shareRecordScores(Query query, List<Row> rows, long[] scores) {
+    Select branch = query.branches().getFirst();
+    int column =
+        Conditions.listSearches(branch).stream()
+            .mapToInt(search -> search.findRecordOutput(branch.outputs()))
+            .max()
+            .orElse(-1);
+    if (column < 0) {
+      return;
+    }
+    Map<@Nullable Object, Long> bestScores = new HashMap<>();
+    for (int index = 0; index < scores.length; index++) {
+      bestScores.merge(rows.get(index).get(column), scores[index], Math::max);
+    }
+    Arrays.setAll(scores, index -> bestScores.getOrDefault(rows.get(index).get(column), 0L));
   }
 
   /** Returns the least score up to the first row past the {@code LIMIT}. */

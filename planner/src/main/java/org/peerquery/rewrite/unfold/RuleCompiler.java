@@ -256,9 +256,12 @@ public final class RuleCompiler {
 
   /** Returns the disjuncts of the candidates, which the coordinator tests. */
   private List<List<Constraint>> convertSearch(Condition.Search search) {
+    List<Domain> domains = SearchPattern.findCandidateDomains(search);
+    if (domains == null) {
+      return List.of(List.of());
+    }
     List<List<Constraint>> disjuncts = new ArrayList<>();
-    for (Domain domain :
-        SearchPattern.parsePattern(search.text()).listCandidateDomains(search.operands().size())) {
+    for (Domain domain : domains) {
       search.operands().forEach(operand -> disjuncts.addAll(convertTest(operand, domain, false)));
     }
     return disjuncts;
