@@ -435,7 +435,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/search-box:
     get:
-      summary: Returns the `queries` of the search box by name, each with `sql` and `params` for `/v1/query`.
+      summary: Returns the `queries` of the search box by name, each with `sql` and `params` for `/v1/query`, and the searched `columns`.
       x-access: query
       parameters:
         - {name: text, in: query, description: The text of SEARCH., schema: {type: string}}
@@ -443,19 +443,20 @@ paths:
         - {name: archive, in: query, description: A member's name., schema: {type: string}}
         - {name: kind, in: query, schema: {type: string}}
         - {name: record, in: query, description: The record id for the query `ancestors`., schema: {type: string}}
-        - {name: name, in: query, description: Spellings of a person. With `id` they replace `text`., schema: {type: array, items: {type: string}}}
+        - {name: all, in: query, description: With any value the query `rows` has no limit., schema: {type: string}}
+        - {name: name, in: query, description: Spellings of a person. With `id` they replace the words of `text`. Its exclusions remain., schema: {type: array, items: {type: string}}}
         - {name: id, in: query, description: Authority ids of that person., schema: {type: array, items: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
   /v1/public/search-box:
     get:
-      summary: Answers one query of a public search box. Without `query`, lists the names of its `queries`.
+      summary: Answers one query of a public search box. Without `query`, lists the names of its `queries` and the searched `columns`.
       x-access: public
       security: []
       parameters:
         - {name: query, in: query, description: "Its name, such as `rows`.", schema: {type: string}}
-        - {name: text, in: query, description: "This and `year`, `archive`, `kind`, `record`, `name` and `id` are as for `/v1/search-box`.", schema: {type: string}}
+        - {name: text, in: query, description: "This and `year`, `archive`, `kind`, `record`, `all`, `name` and `id` are as for `/v1/search-box`.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}

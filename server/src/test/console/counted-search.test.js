@@ -9,7 +9,8 @@ test("filters join the search's condition, whatever its text and comments hold",
     "SELECT ' from ' || ? FROM d where d.limit = ? OR d.b = 'order by' -- union?\nLIMIT ?;";
   const search = { sql, params: ["suffix", "value", "10"] };
   const { rows, byArchive } = deriveQueries(search, COUNTS, { year: "1793", archive: "jena" });
-  const condition = "WHERE (d.limit = ? OR d.b = 'order by' -- union?\n) AND";
+  const condition =
+    "WHERE (d.limit = ? OR d.b = 'order by' -- union?\n) AND d.year IS NOT NULL AND";
   assert.ok(rows.sql.endsWith(`${condition} RECORD_PEER(d) = ? AND d.year = ?\nLIMIT ?`), rows.sql);
   assert.deepEqual(rows.params, ["suffix", "value", "jena", "1793", "10"]);
   assert.deepEqual(byArchive, {

@@ -96,12 +96,12 @@ test("the public page does the same, but only where peer.yaml opens it", async (
   assert.equal((await fetch(`${url}/v1/public/search-box?query=rows&text=poem`)).status, 404);
 });
 
-test("a record has one line, which is traced and downloaded as its rows", async (context) => {
+test("a record has one line, which is downloaded as one and traced", async (context) => {
   const page = await openMember(context, "bonn");
   await searchText(page, '"the brain"');
   await waitForHeading(page, "1 record");
   assert.deepEqual(await readColumn(page, 2), ["Kant, <b>I.</b>; Sömmerring, Samuel"]);
-  assert.equal((await downloadFile(page, "CSV")).text.match(/"On the brain"/g)?.length, 2);
+  assert.equal((await downloadFile(page, "CSV")).text.match(/"On the brain"/g)?.length, 1);
   await findButton(page, "Why this row?").click();
   await page.locator(".trace table").first().waitFor();
 });
@@ -164,10 +164,83 @@ search_box: {table: sent_letter}
   await searchText(page, "mieg");
   await waitForHeading(page, "4 records");
   const ids = page.getByRole("group", { name: "Authority ids" });
+  await ids.locator("b:empty").first().waitFor({ state: "detached" });
   assert.deepEqual(await ids.locator("b").allTextContents(), ["2", "1"]);
   await ids.getByLabel("117").check();
   await page.locator('.choices input[value="Mieg"]').check();
   await findButton(page, "Show the records of the checked entries").click();
   await page.getByRole("heading", { name: /^3 records/ }).waitFor();
   assert.deepEqual((await readColumn(page, 0)).sort(), ["Essay", "Note", "Ode"]);
+});
+
+/** Gives marbach the tables `unit` and `record`, which have equal columns. */
+async function addRecordTables() {
+  const tables = ["unit", "record"].map(
+    (name) =>
+      `CREATE TABLE stored_${name} (id INTEGER PRIMARY KEY, title TEXT, date TEXT, kind TEXT);
+       CREATE TABLE stored_${name}_agent (${name}_id INTEGER, surname TEXT, forename TEXT, gnd TEXT);`,
+  );
+  await demo.executeSql(
+    "marbach",
+    `${tables.join("")}
+     INSERT INTO stored_unit VALUES (1, 'Reise', '1979/1983', 'letter'), (2, 'Garten', '1980', NULL), (3, 'Ode', NULL, NULL);
+     INSERT INTO stored_unit_agent VALUES (1, 'Forster', 'Georg', '7'), (1, 'Huber', 'Therese', NULL),
+       (2, 'Forster', 'Georg', '7'), (2, 'Heyne', NULL, NULL), (3, 'Vorster', 'G.', '7');
+     INSERT INTO stored_record VALUES (1, 'Forster lesen', '1990', 'letter');
+     WITH RECURSIVE n(id) AS (SELECT 100 UNION ALL SELECT id + 1 FROM n WHERE id < 399)
+     INSERT INTO stored_unit SELECT id, 'Akte', NULL, NULL FROM n;
+     INSERT INTO stored_unit_agent SELECT id, 'Kant', 'I.', NULL FROM stored_unit WHERE id >= 100
+       UNION ALL SELECT id, 'Herder', 'J.', NULL FROM stored_unit WHERE id >= 100;`,
+  );
+  const views = ["unit", "unit_agent", "record", "record_agent"].map(
+    (name) => `${name}: 'SELECT * FROM stored_${name}'`,
+  );
+  await demo.extendSettings(
+    "marbach",
+    `views: {${views.join(", ")}}
+primary_keys: {unit: id, record: id}
+local: [unit.id, record.id, unit_agent.unit_id, record_agent.record_id]
+types: {unit.date: period, record.date: period}
+defaults: {unit.kind: letter, record.kind: letter}
+`,
+  );
+}
+
+test("words, exclusions, counts and downloads apply to whole records", async (context) => {
+  await addRecordTables();
+  const page = await openMember(context, "marbach");
+  /** @param {string} text @param {string} heading */
+  async function searchTitles(text, heading) {
+    await searchText(page, text);
+    await waitForHeading(page, heading);
+    return (await readColumn(page, 1)).sort();
+  }
+  assert.deepEqual(await searchTitles("forster", "3 records"), [
+    "Forster lesen",
+    "Garten",
+    "Reise",
+  ]);
+  await waitForText(page, /Searched in .*unit_agent\.surname/);
+  await page.locator('.choices label:has([value="7"]) b', { hasText: "3" }).waitFor();
+  await findButton(page, "letter: 2 records").click();
+  await waitForHeading(page, "2 records of the kind “letter”");
+
+  assert.deepEqual(await searchTitles("forster huber", "1 record"), ["Reise"]);
+  assert.deepEqual(await readColumn(page, 0), ["1979/1983"]);
+  await findButton(page, "1979: 1 record").click();
+  await waitForHeading(page, "1 record of 1979");
+
+  assert.deepEqual(await searchTitles("forster -huber", "2 records"), ["Forster lesen", "Garten"]);
+  await page.getByLabel(/^Forster, Georg\s*1$/).check();
+  await findButton(page, "Show the records of the checked entries").click();
+  await waitForHeading(page, "1 record with “Forster, Georg”");
+  assert.deepEqual(await readColumn(page, 2), ["Forster; Heyne"]);
+
+  await searchTitles("heyne", "1 record");
+  await page.getByLabel(/^Heyne\s*1$/).waitFor();
+
+  await searchTitles("kant", "300 records");
+  await findButton(page, "List all records").click();
+  await waitForText(page, "Rows 1 to 25 of 300");
+  assert.equal((await downloadFile(page, "CSV")).text.match(/"Herder; Kant"/g)?.length, 300);
 });

@@ -24,7 +24,7 @@ import { createStaleMarker } from "./stale-marker.js";
  * Returns an element to show above the rows, for which it may run further queries.
  * @typedef {(runQuery: (query: Query) => Promise<Answer>, onRetry: () => unknown) =>
  *   Promise<HTMLElement>} SummaryLoader
- * @typedef {{loadSummary?: SummaryLoader,
+ * @typedef {{loadSummary?: SummaryLoader, createExtender?: (answer: Answer) => HTMLElement | string,
  *   locateRow?: (row: import("./cells.js").Cell[]) => Promise<HTMLElement>}} Extras
  */
 
@@ -138,12 +138,15 @@ export function createAnswerPanel(session, errorView) {
 
   /** @param {Query} query @param {Answer} answer @param {Link} link @param {() => unknown} onRetry
    * @param {Extras} extras */
-  function showAnswer(query, answer, link, onRetry, { locateRow }) {
+  function showAnswer(query, answer, link, onRetry, { locateRow, createExtender }) {
     const coverage = createCoveragePanel(session, answer);
-    const { answer: shownAnswer, rowIndexes } =
-      link.search === SEARCH_BOX_TITLE
-        ? mergeRecords(answer)
-        : { answer, rowIndexes: answer.rows.map((_, index) => [index]) };
+    const {
+      merged,
+      shown: shownAnswer,
+      rowIndexes,
+    } = link.search === SEARCH_BOX_TITLE
+      ? mergeRecords(answer)
+      : { merged: answer, shown: answer, rowIndexes: answer.rows.map((_, index) => [index]) };
     const table = createResultTable(
       shownAnswer,
       coverage.selectPeers,
@@ -163,16 +166,13 @@ export function createAnswerPanel(session, errorView) {
     const linkArea = createElement("div");
     const toolbar = createToolbar(
       createButton("Download CSV", () =>
-        downloadCsv(
-          citation,
-          answer,
-          table.getRowOrder().flatMap((index) => rowIndexes[index]),
-        ),
+        downloadCsv(citation, answer, merged, table.getRowOrder()),
       ),
       createButton("Download JSON", () => downloadJson(citation, answer)),
       createButton("Copy link", () =>
         copyLink(formatLink({ ...link, version: answer.version }), linkArea),
       ),
+      createExtender?.(answer) ?? "",
     );
     statusArea.replaceChildren(createStatusBanner(shownAnswer, coverage.selectPeers, onRetry));
     content.append(

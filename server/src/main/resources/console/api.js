@@ -106,9 +106,10 @@ export class ApiClient extends EventTarget {
     return (await this.#requestJson("v1/searches")).searches;
   }
 
-  /** @param {URLSearchParams} parameters @returns {Promise<Record<string, Query>>} */
-  async getSearchBoxQueries(parameters) {
-    return (await this.#requestJson(`v1/search-box?${parameters}`)).queries;
+  /** @param {URLSearchParams} parameters
+   * @returns {Promise<{columns: string[], queries: Record<string, Query>}>} */
+  getSearchBox(parameters) {
+    return this.#requestJson(`v1/search-box?${parameters}`);
   }
 
   /** @param {string} peer @returns {Promise<Table[]>} */
@@ -151,9 +152,9 @@ export class ApiClient extends EventTarget {
     return parseAnswer(await this.#requestText(`v1/public/answer?${parameters}`));
   }
 
-  /** @returns {Promise<string[]>} */
-  async listPublicBoxQueries() {
-    return (await this.#requestJson("v1/public/search-box")).queries;
+  /** @returns {Promise<{columns: string[], queries: string[]}>} */
+  getPublicSearchBox() {
+    return this.#requestJson("v1/public/search-box");
   }
 
   /** @param {URLSearchParams} parameters the `query`, the `text` and the filters */

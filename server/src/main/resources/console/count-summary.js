@@ -22,15 +22,20 @@ const MAX_NAMED_PEERS = 8;
 const MAX_NAMED_PICKS = 3;
 const FILTER_NAMES = /** @type {const} */ (["year", "archive", "kind"]);
 
+/** @param {Answer} byArchive @param {Filters} filters */
+export function computeTotal(byArchive, filters) {
+  return [...readCounts(byArchive)]
+    .filter(([archive]) => archive === (filters.archive ?? archive))
+    .reduce((sum, [, count]) => sum + count, 0);
+}
+
 /**
  * @param {string} noun @param {{archive: Answer, year?: Answer, kind?: Answer}} answers
  * @param {Filters} filters @param {(change: Filters) => void} onFilter @param {() => unknown} onRetry
  */
 export function createCountSummary(noun, answers, filters, onFilter, onRetry) {
   const { archive: byArchive, year: byYear, kind: byKind } = answers;
-  const total = [...readCounts(byArchive)]
-    .filter(([archive]) => archive === (filters.archive ?? archive))
-    .reduce((sum, [, count]) => sum + count, 0);
+  const total = computeTotal(byArchive, filters);
   const unreachedNames = new Set(
     [byArchive, byYear, byKind].flatMap(
       (answer) => answer?.unreached.map(({ peer }) => getFullName(answer, peer)) ?? [],
@@ -54,7 +59,9 @@ export function createCountSummary(noun, answers, filters, onFilter, onRetry) {
     const counts = readCounts(answer);
     const undatedCount = counts.get("");
     counts.delete("");
-    const years = listAxisYears([...counts.keys()]);
+    const years = listAxisYears(
+      [...counts.keys()].sort((left, right) => Number(left) - Number(right)),
+    );
     const maxCount = Math.max(0, ...counts.values());
     const labelInterval = Math.ceil(years.length / MAX_AXIS_LABEL_COUNT);
     const bars = years.map((year, index) => {
@@ -189,11 +196,15 @@ function keepSelectionVisible(area) {
   return area;
 }
 
-/** Maps each group's value to its count. NULL becomes the empty text. @param {Answer} answer */
+/** Adds up the counts of each group's value. NULL becomes the empty text. @param {Answer} answer */
 function readCounts(answer) {
-  return new Map(
-    answer.rows.map(([value, count]) => [formatCell(value), Number(formatCell(count))]),
-  );
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const [value, count] of answer.rows) {
+    const key = formatCell(value);
+    counts.set(key, (counts.get(key) ?? 0) + Number(formatCell(count)));
+  }
+  return counts;
 }
 
 /** Fills the gaps between `years`, which ascend. @param {string[]} years */

@@ -30,6 +30,8 @@ export function deriveQueries({ sql, params }, counts, filters) {
     // The line break ends a trailing comment.
     const conditions = [
       ...(where ? [names.length > 0 ? `(${where}\n)` : where] : []),
+      // GROUP BY and IS NOT NULL ignore a default, which = alone would find.
+      ...(names.includes("year") ? [`${expressions.year} IS NOT NULL`] : []),
       ...names.map((name) => `${expressions[name]} = ?`),
     ];
     return {

@@ -56,13 +56,15 @@ async function computeDigest(answer) {
 
 /**
  * Only the first row gets the long cells. An empty answer gets one row without a source.
- * @param {Citation} citation @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order
+ * @param {Citation} citation @param {Answer} answer
+ * @param {Answer} table has the columns of `answer`, and the rows that the page lists
+ * @param {number[]} rowOrder the indexes of those rows in the page's order
  */
-export async function downloadCsv(citation, answer, rowOrder) {
+export async function downloadCsv(citation, answer, table, rowOrder) {
   const rows = rowOrder.map((index) => [
-    ...answer.rows[index],
-    answer.sources[index].join(", "),
-    answer.sources[index].map((peer) => getFullName(answer, peer)).join(" | "),
+    ...table.rows[index],
+    table.sources[index].join(", "),
+    table.sources[index].map((peer) => getFullName(answer, peer)).join(" | "),
   ]);
   if (rows.length === 0) rows.push([...answer.columns.map(() => null), "", ""]);
   const shortCells = [

@@ -1,7 +1,8 @@
 /**
  * The page's state in the URL fragment, which a browser sends to no server. It never holds a token.
  *
- * @typedef {{year?: string, archive?: string, kind?: string, names?: string[], ids?: string[]}} Filters
+ * @typedef {{year?: string, archive?: string, kind?: string, all?: string,
+ *   names?: string[], ids?: string[]}} Filters
  * @typedef {Filters & {view: string, search?: string, sql?: string, params?: string[],
  *   version?: number, draft?: string}} Link
  * @typedef {{element: HTMLElement, openLink: (link: Link) => unknown}} View
@@ -30,6 +31,7 @@ export function readFilters(parameters) {
     year: parameters.get("year") ?? undefined,
     archive: parameters.get("archive") ?? undefined,
     kind: parameters.get("kind") ?? undefined,
+    all: parameters.get("all") ?? undefined,
     names: parameters.getAll("name"),
     ids: parameters.getAll("id"),
   };

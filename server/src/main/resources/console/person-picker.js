@@ -4,37 +4,73 @@ import { createButton, createElement, createNote, createToolbar } from "./dom.js
 
 /** @import { Answer } from "./api.js" @import { Filters } from "./links.js" */
 
+/** Each count that the groups do not give costs a query. */
+const MAX_QUERIED_COUNTS_PER_LIST = 8;
+
 /**
- * @param {Answer[]} answers for each person column, the rows of a name, maybe an id, and a count
+ * @param {Answer[]} answers for each person column, the rows of a name, maybe an id and a forename, and a count
  * @param {Filters} filters @param {(change: Filters) => void} onFilter
+ * @param {(picks: Filters) => Promise<number>} countRecords
  */
-export function createPersonPicker(answers, filters, onFilter) {
-  const entries = answers.flatMap(({ rows }) =>
-    rows.map((row) => ({
-      name: formatCell(row[0]),
-      id: row.length > 2 ? formatCell(row[1]) : "",
-      count: Number(formatCell(row[row.length - 1])),
-    })),
+export function createPersonPicker(answers, filters, onFilter, countRecords) {
+  const entries = answers.flatMap(({ columns, rows }) =>
+    rows.map((row) => {
+      const [name, id, forename, count] = ["name", "id", "forename", "records"].map((column) =>
+        formatCell(row[columns.indexOf(column)] ?? null),
+      );
+      return {
+        name: forename === "" ? name : `${name}, ${forename}`,
+        id,
+        count: Number(count),
+        // Half a name picks each person who has it, and a picked id lists only its own records.
+        isExact:
+          !filters.ids?.length &&
+          (!columns.includes("forename") || (name !== "" && forename !== "")),
+      };
+    }),
   );
+
+  /**
+   * Shows the number of records that each value picks. Groups can overlap, and an id has spellings
+   * that were not searched for, so only the sole group of a name gives that number.
+   * @param {"name" | "id"} field @param {string[]} values @param {HTMLElement[]} targets
+   */
+  async function showCounts(field, values, targets) {
+    /** @type {number[]} */
+    const queriedIndexes = [];
+    for (const [index, value] of values.entries()) {
+      const groups = entries.filter((entry) => entry[field] === value);
+      if (field === "name" && groups.length === 1 && groups[0].isExact)
+        targets[index].textContent = groups[0].count.toLocaleString("en");
+      else queriedIndexes.push(index);
+    }
+    for (const index of queriedIndexes.slice(0, MAX_QUERIED_COUNTS_PER_LIST)) {
+      const count = await countRecords({ names: [], ids: [], [`${field}s`]: [values[index]] });
+      targets[index].textContent = count.toLocaleString("en");
+    }
+  }
 
   /** @param {"name" | "id"} field @param {string} legend @param {string[]} pickedValues */
   function createList(field, legend, pickedValues) {
-    const counts = new Map(pickedValues.map((value) => [value, 0]));
+    const weights = new Map(pickedValues.map((value) => [value, 0]));
     for (const { [field]: value, count } of entries) {
-      if (value !== "") counts.set(value, (counts.get(value) ?? 0) + count);
+      if (value !== "") weights.set(value, (weights.get(value) ?? 0) + count);
     }
-    const values = [...counts].sort(([, left], [, right]) => right - left);
-    const checkboxes = values.map(([value]) =>
+    const values = [...weights].sort(([, left], [, right]) => right - left).map(([value]) => value);
+    const countElements = values.map(() => createElement("b"));
+    // After a failure or a new search, the remaining entries have no count.
+    showCounts(field, values, countElements).catch(() => {});
+    const checkboxes = values.map((value) =>
       createElement("input", { type: "checkbox", value, checked: pickedValues.includes(value) }),
     );
-    const labels = values.map(([value, count], index) => {
+    const labels = values.map((value, index) => {
       const name = field === "id" && entries.find((entry) => entry.id === value)?.name;
       return createElement(
         "label",
         {},
         checkboxes[index],
         createElement("bdi", {}, name ? `${value} (${name})` : value),
-        createElement("b", {}, count.toLocaleString("en")),
+        countElements[index],
       );
     });
     return {

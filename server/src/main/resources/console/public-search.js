@@ -13,6 +13,7 @@ import {
 import { formatParameters, readFilters } from "./links.js";
 import { createResultTable } from "./result-table.js";
 import {
+  createListExtender,
   createRowLocator,
   createSyntaxNote,
   loadSummary,
@@ -104,21 +105,22 @@ async function runSearch() {
 async function runSearchBox() {
   const text = urlParameters.get("param") ?? "";
   const filters = readFilters(urlParameters);
-  /** @param {string} query */
-  const runQuery = (query) =>
-    client.runPublicBoxQuery(formatParameters({ query, text, ...filters }));
+  /** @param {string} query @param {import("./links.js").Filters} [picks] */
+  const runQuery = (query, picks) =>
+    client.runPublicBoxQuery(formatParameters({ query, text, ...filters, ...picks }));
   /** @param {import("./links.js").Filters} change */
   const applyFilter = (change) =>
     location.assign(
       `?${formatParameters({ search: SEARCH_BOX_TITLE, params: [text], ...filters, ...change })}`,
     );
-  const names = await client.listPublicBoxQueries();
+  const { columns, queries: queryNames } = await client.getPublicSearchBox();
   const [rows, summary] = await Promise.all([
     runQuery("rows"),
-    loadSummary(names, runQuery, filters, applyFilter, runSearch),
+    loadSummary({ columns, queryNames }, runQuery, filters, applyFilter, runSearch),
   ]);
-  const locateRow = createRowLocator(names, (record) =>
-    client.runPublicBoxQuery(formatParameters({ query: "ancestors", record })),
+  summary.append(createListExtender(rows, applyFilter));
+  const locateRow = createRowLocator(queryNames, (query, record) =>
+    client.runPublicBoxQuery(formatParameters({ query, record })),
   );
-  return { answer: mergeRecords(rows).answer, summary, locateRow };
+  return { answer: mergeRecords(rows).shown, summary, locateRow };
 }

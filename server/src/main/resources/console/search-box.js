@@ -1,7 +1,7 @@
 /** The parts of the search box that the console and the public page share. */
 import { formatCell } from "./cells.js";
-import { createCountFailure, createCountSummary } from "./count-summary.js";
-import { createElement, createNote } from "./dom.js";
+import { computeTotal, createCountFailure, createCountSummary } from "./count-summary.js";
+import { createButton, createElement, createNote } from "./dom.js";
 import { createPersonPicker } from "./person-picker.js";
 import { createRecordLink } from "./result-table.js";
 
@@ -18,38 +18,73 @@ export function createSyntaxNote() {
   );
 }
 
+/** Each main table has its own `archive`, `archive_2` and so on. @param {string[]} queryNames @param {string} kind */
+function listQueryNames(queryNames, kind) {
+  return queryNames.filter((name) => name.split("_")[0] === kind);
+}
+
 /**
  * Runs the queries other than `rows`, and returns their counts and the person picker.
- * @param {string[]} queryNames @param {(name: string) => Promise<Answer>} runQuery
+ * @param {{columns: string[], queryNames: string[]}} box
+ * @param {(name: string, picks?: Filters) => Promise<Answer>} runQuery
  * @param {Filters} filters @param {(change: Filters) => void} onFilter @param {() => unknown} onRetry
  */
-export async function loadSummary(queryNames, runQuery, filters, onFilter, onRetry) {
-  /** @param {string} name */
-  const runOptionalQuery = (name) => (queryNames.includes(name) ? runQuery(name) : undefined);
+export async function loadSummary({ columns, queryNames }, runQuery, filters, onFilter, onRetry) {
+  /** @param {string} kind @param {Filters} [picks] */
+  const runQueries = (kind, picks) =>
+    Promise.all(listQueryNames(queryNames, kind).map((name) => runQuery(name, picks)));
+  /** @param {Filters} picks */
+  const countRecords = async (picks) =>
+    computeTotal(concatenateAnswers(await runQueries("archive", picks)), filters);
+  let summary;
   try {
-    const [archive, year, kind, persons] = await Promise.all([
-      runQuery("archive"),
-      runOptionalQuery("year"),
-      runOptionalQuery("kind"),
-      Promise.all(queryNames.filter((name) => name.startsWith("person_")).map(runQuery)),
-    ]);
-    const summary = createCountSummary(NOUN, { archive, year, kind }, filters, onFilter, onRetry);
-    summary.append(createPersonPicker(persons, filters, onFilter));
-    return summary;
+    const [archive, year, kind, persons] = await Promise.all(
+      ["archive", "year", "kind", "person"].map((name) => runQueries(name)),
+    );
+    const counts = {
+      archive: concatenateAnswers(archive),
+      year: year.length > 0 ? concatenateAnswers(year) : undefined,
+      kind: kind.length > 0 ? concatenateAnswers(kind) : undefined,
+    };
+    summary = createCountSummary(NOUN, counts, filters, onFilter, onRetry);
+    summary.append(createPersonPicker(persons, filters, onFilter, countRecords));
   } catch (error) {
-    return createCountFailure(NOUN, error, filters, onFilter);
+    summary = createCountFailure(NOUN, error, filters, onFilter);
   }
+  summary.append(createNote(`Searched in ${columns.join(", ")}.`));
+  return summary;
+}
+
+/** Returns the rows and the gaps of one or more `answers`. @param {Answer[]} answers */
+function concatenateAnswers(answers) {
+  return {
+    ...(answers.find(({ status }) => status === "partial") ?? answers[0]),
+    rows: answers.flatMap(({ rows }) => rows),
+    unreached: answers.flatMap(({ unreached }) => unreached),
+    covered: answers.flatMap(({ covered }) => covered),
+  };
+}
+
+/** Offers the rest of a list that ends at its limit. @param {Answer} answer @param {(change: Filters) => void} onFilter */
+export function createListExtender(answer, onFilter) {
+  return answer.limit_reached ? createButton("List all records", () => onFilter({ all: "1" })) : "";
 }
 
 /**
  * Returns the function that shows the records above a row, or undefined without a hierarchy.
- * @param {string[]} queryNames @param {(record: string) => Promise<Answer>} queryAncestors
+ * @param {string[]} queryNames @param {(name: string, record: string) => Promise<Answer>} queryAncestors
  */
 export function createRowLocator(queryNames, queryAncestors) {
   if (!queryNames.includes("ancestors")) return undefined;
   /** @param {Cell[]} row */
   return async (row) => {
-    const { rows, status } = await queryAncestors(formatCell(row[row.length - 2]));
+    const { rows, status } = concatenateAnswers(
+      await Promise.all(
+        listQueryNames(queryNames, "ancestors").map((name) =>
+          queryAncestors(name, formatCell(row[row.length - 2])),
+        ),
+      ),
+    );
     if (status === "partial") return createNote("Not all archives have answered. Try again.");
     if (rows.length === 0) return createNote("No hierarchy arrives for this record.");
     const items = rows.map(([title, record, url]) =>
@@ -60,8 +95,8 @@ export function createRowLocator(queryNames, queryAncestors) {
 }
 
 /**
- * Returns `answer` with one row for each record, in which different texts are joined, and without
- * the columns that no row knows. `rowIndexes` has the rows of `answer` that each one stands for.
+ * Returns `answer` with one row for each record, in which different texts are joined. `shown` also
+ * lacks the columns that no row knows. `rowIndexes` has the rows of `answer` that each stands for.
  * @param {Answer} answer
  */
 export function mergeRecords(answer) {
@@ -73,17 +108,26 @@ export function mergeRecords(answer) {
     indexesByRecord.set(record, [...(indexesByRecord.get(record) ?? []), index]);
   }
   const rowIndexes = [...indexesByRecord.values()];
-  const columnIndexes = [...answer.columns.keys()].filter(
-    (column) => column >= recordColumn || answer.rows.some((row) => row[column] !== null),
-  );
-  const columns = columnIndexes.map((column) => answer.columns[column]);
+  // The limit may have cut off some rows of the last record.
+  if (answer.limit_reached && rowIndexes.length > 1) rowIndexes.pop();
   const rows = rowIndexes.map((indexes) =>
-    columnIndexes.map((column) => joinCells(indexes.map((index) => answer.rows[index][column]))),
+    answer.columns.map((_, column) =>
+      joinCells(indexes.map((index) => answer.rows[index][column])),
+    ),
   );
   const sources = rowIndexes.map((indexes) => [
     ...new Set(indexes.flatMap((index) => answer.sources[index])),
   ]);
-  return { answer: { ...answer, columns, rows, sources }, rowIndexes };
+  const merged = { ...answer, rows, sources };
+  const columnIndexes = [...answer.columns.keys()].filter(
+    (column) => column >= recordColumn || rows.some((row) => row[column] !== null),
+  );
+  const shown = {
+    ...merged,
+    columns: columnIndexes.map((column) => answer.columns[column]),
+    rows: rows.map((row) => columnIndexes.map((column) => row[column])),
+  };
+  return { merged, shown, rowIndexes };
 }
 
 /** @param {Cell[]} cells */

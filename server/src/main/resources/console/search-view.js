@@ -13,6 +13,7 @@ import {
 import { formatLink, formatParameters, pushLink } from "./links.js";
 import { countParameters, describeSearchError } from "./parameters.js";
 import {
+  createListExtender,
   createRowLocator,
   createSyntaxNote,
   loadSummary,
@@ -161,32 +162,37 @@ export function createSearchView(session, onEditAsSql) {
   /** @param {Link} link */
   async function runSearchBox(link) {
     const searchNumber = ++searchCount;
-    const { year, archive, kind, names, ids } = link;
-    const filters = { year, archive, kind, names, ids };
+    const { year, archive, kind, all, names, ids } = link;
+    const filters = { year, archive, kind, all, names, ids };
+    const text = getLink().params[0];
     panel.clearAnswer();
-    const queries = await session.client
-      .getSearchBoxQueries(formatParameters({ text: getLink().params[0], ...filters }))
-      .catch((error) => {
-        if (searchNumber === searchCount) showError(error);
-      });
-    if (!queries || searchNumber !== searchCount) return;
+    /** @param {Filters} [picks] */
+    const fetchBox = (picks) =>
+      session.client.getSearchBox(formatParameters({ text, ...filters, ...picks }));
+    const box = await fetchBox().catch((error) => {
+      if (searchNumber === searchCount) showError(error);
+    });
+    if (!box || searchNumber !== searchCount) return;
+    const { columns, queries } = box;
     setAnsweredSql(queries.rows, link);
     const queryNames = Object.keys(queries);
+    const applyFilter = createFilterHandler(link);
     const pendingAnswer = panel.runQuery(queries.rows, link, {
       loadSummary: (runQuery, onRetry) =>
         loadSummary(
-          queryNames,
-          (name) => runQuery(queries[name]),
+          { columns, queryNames },
+          async (name, picks) => runQuery((picks ? await fetchBox(picks) : box).queries[name]),
           filters,
-          createFilterHandler(link),
+          applyFilter,
           onRetry,
         ),
-      locateRow: createRowLocator(queryNames, (record) =>
+      locateRow: createRowLocator(queryNames, (name, record) =>
         session.client.runQuery(
-          { sql: queries.ancestors.sql, params: [record], version: link.version },
+          { sql: queries[name].sql, params: [record], version: link.version },
           ANCESTOR_TIMEOUT_MILLIS,
         ),
       ),
+      createExtender: (answer) => createListExtender(answer, applyFilter),
     });
     recordEdit();
     await pendingAnswer;

@@ -164,7 +164,7 @@ public record SearchPattern(List<Alternative> alternatives) {
   }
 
   /** Returns domains such that each matching row has one of its searched cells in one of them. */
-  private List<Domain> listCandidateDomains(int columnCount) {
+  public List<Domain> listCandidateDomains(int columnCount) {
     List<Domain> domains = new ArrayList<>();
     List<String> soleSpellings = new ArrayList<>();
     for (Alternative alternative : alternatives) {

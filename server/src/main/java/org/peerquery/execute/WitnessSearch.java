@@ -1,6 +1,8 @@
 package org.peerquery.execute;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.SearchInput;
@@ -53,12 +56,10 @@ final class WitnessSearch {
 
   /** See {@link SearchFilter#selectMatches}. */
   List<SourcedRow> selectMatches(SourcedRows target) {
-    SourcedRows candidates =
-        fetchRows(
-            List.of(
-                createDemand(LongStream.range(0, input.testsByBranch().size()).boxed().toList())));
+    List<Long> branches = LongStream.range(0, input.testsByBranch().size()).boxed().toList();
+    SourcedRows candidates = fetchRows(startJoins(branches, Filters.NONE));
     Map<List<SearchFilter>, List<Row>> rowsByFilters = new LinkedHashMap<>();
-    List<Filters> demands = new ArrayList<>();
+    List<JoinState> witnessJoins = new ArrayList<>();
     for (int branch = 0; branch < input.testsByBranch().size(); branch++) {
       List<SearchFilter> filters = new ArrayList<>();
       List<Row> rows = listBranchRows(candidates, branch);
@@ -67,10 +68,10 @@ final class WitnessSearch {
         filters.add(filter);
         rows.removeIf(row -> !test.isRecordScoped() && !filter.matchesRow(row));
       }
-      filters.forEach(filter -> demands.addAll(listWitnessDemands(filter, rows)));
+      filters.forEach(filter -> witnessJoins.addAll(startWitnessJoins(filter, rows)));
       rowsByFilters.computeIfAbsent(filters, _ -> new ArrayList<>()).addAll(rows);
     }
-    SourcedRows witnesses = fetchRows(demands);
+    SourcedRows witnesses = fetchRows(witnessJoins);
     rowsByFilters.forEach(
         (filters, rows) -> {
           filters.forEach(filter -> removeMismatches(filter, witnesses, rows, candidates));
@@ -80,20 +81,39 @@ final class WitnessSearch {
     return SearchFilter.sortMatches(query, target, execution::checkAnswerDeadline);
   }
 
-  private Filters createDemand(List<Long> branches) {
-    return Filters.NONE.withDomain(branchColumn, Domain.ofPoints(List.copyOf(branches)));
+  private List<JoinPlan> listJoins(List<Long> branches) {
+    return plan.joins().stream().filter(join -> branches.contains(findBranch(join))).toList();
   }
 
-  private SourcedRows fetchRows(List<Filters> demands) {
+  /** The branch number is a constant of {@code join}, or of the root goal that exports it. */
+  private Long findBranch(JoinPlan join) {
+    Term term = Objects.requireNonNull(JoinState.findOutput(join, branchColumn)).term();
+    for (JoinPlan.Component component : join.components()) {
+      if (term instanceof Term.Variable(int variable) && component.variables().contains(variable)) {
+        int column = component.variables().indexOf(variable);
+        term =
+            component.root().goal().required().outputs().stream()
+                .filter(output -> output.column() == column)
+                .findFirst()
+                .orElseThrow()
+                .term();
+      }
+    }
+    return (Long) ((Term.Constant) term).value();
+  }
+
+  private List<JoinState> startJoins(List<Long> branches, Filters demand) {
+    return listJoins(branches).stream()
+        .map(join -> JoinState.startJoin(execution, join, demand))
+        .toList();
+  }
+
+  private SourcedRows fetchRows(List<JoinState> joins) {
     SourcedRows rows = new SourcedRows();
     List<CompletableFuture<Void>> reads = new ArrayList<>();
-    for (Filters demand : demands) {
-      for (JoinPlan join : plan.joins()) {
-        reads.add(
-            evaluator
-                .joinComponents(JoinState.startJoin(execution, join, demand), null)
-                .thenAccept(finished -> finished.projectRows(rows)));
-      }
+    for (JoinState join : joins) {
+      reads.add(
+          evaluator.joinComponents(join, null).thenAccept(finished -> finished.projectRows(rows)));
     }
     execution.awaitFuture(Execution.combineFutures(reads));
     return rows;
@@ -108,10 +128,10 @@ final class WitnessSearch {
             execution::checkAnswerDeadline));
   }
 
-  /** Returns a demand for each table in which a witness can share a record with {@code rows}. */
-  private List<Filters> listWitnessDemands(SearchFilter filter, List<Row> rows) {
+  /** Starts the joins for each table in which a witness can share a record with {@code rows}. */
+  private List<JoinState> startWitnessJoins(SearchFilter filter, List<Row> rows) {
     SearchInput.Test test = filter.getTest();
-    List<Filters> demands = new ArrayList<>();
+    List<JoinState> joins = new ArrayList<>();
     for (int index = test.cellCount(); test.isRecordIndex(index); index++) {
       int column = test.keyColumns().get(index);
       List<Object> records =
@@ -122,12 +142,12 @@ final class WitnessSearch {
               .distinct()
               .toList();
       if (!records.isEmpty()) {
-        demands.add(
-            createDemand(test.witnessBranches())
-                .withDomain(branchColumn + 1 + index, Domain.ofPoints(records)));
+        Filters demand =
+            Filters.NONE.withDomain(branchColumn + 1 + index, Domain.ofPoints(records));
+        joins.addAll(startJoins(test.witnessBranches(), demand));
       }
     }
-    return demands;
+    return joins;
   }
 
   /** Also removes each of {@code rows} that an unreached peer could exclude. */
@@ -135,13 +155,23 @@ final class WitnessSearch {
       SearchFilter filter, SourcedRows witnesses, List<Row> rows, SourcedRows candidates) {
     SearchInput.Test test = filter.getTest();
     int start = branchColumn + 1;
+    Map<@Nullable Object, BitSet> sourcesByRecord = new HashMap<>();
     for (long branch : test.witnessBranches()) {
       for (Row row : listBranchRows(witnesses, branch)) {
+        sourcesByRecord.merge(
+            row.get(start + test.cellCount()), witnesses.getSources(row), SourcedRows::uniteSources);
         filter.addWitness(
             new Row(row.toList().subList(start, start + test.keyColumns().size()).toArray()));
       }
     }
     rows.removeIf(row -> !filter.matchesRow(row));
+    if (test.isRecordScoped()) {
+      // A match follows from its witnesses too.
+      for (Row row : rows) {
+        Object record = row.get(test.keyColumns().get(test.cellCount()));
+        candidates.addRow(row, sourcesByRecord.getOrDefault(record, candidates.getSources(row)));
+      }
+    }
     if (test.pattern().hasExclusions()) {
       for (MissingWitnesses missing : listMissingWitnesses(test)) {
         rows.removeIf(
@@ -168,10 +198,7 @@ final class WitnessSearch {
 
   private Set<MissingWitnesses> listMissingWitnesses(SearchInput.Test test) {
     Set<MissingWitnesses> missing = new HashSet<>();
-    for (JoinPlan join : plan.joins()) {
-      if (JoinState.startJoin(execution, join, createDemand(test.witnessBranches())).isFinished()) {
-        continue;
-      }
+    for (JoinPlan join : listJoins(test.witnessBranches())) {
       for (JoinPlan.Component component : join.components()) {
         GoalPlan goalPlan = Objects.requireNonNull(plan.goalPlans().get(component.root()));
         missing.add(

@@ -1,9 +1,11 @@
 package org.peerquery.searchbox;
 
 import static org.peerquery.searchbox.NameRole.AUTHORITY;
+import static org.peerquery.searchbox.NameRole.CIRCUMSTANCE;
 import static org.peerquery.searchbox.NameRole.DATE;
 import static org.peerquery.searchbox.NameRole.FORENAME;
 import static org.peerquery.searchbox.NameRole.HOLDER;
+import static org.peerquery.searchbox.NameRole.ID;
 import static org.peerquery.searchbox.NameRole.KIND;
 import static org.peerquery.searchbox.NameRole.NAME;
 import static org.peerquery.searchbox.NameRole.NOTE;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerquery.model.Column;
+import org.peerquery.model.ValueType;
 
 /** Guesses the fields of a search box from the names and keys around one main table. */
 record FieldFinder(List<JoinedTable> tables) {
@@ -40,6 +43,9 @@ record FieldFinder(List<JoinedTable> tables) {
     }
   }
 
+  /** {@code shown} is a year or a period, and {@code year} the year in which it begins. */
+  record RecordDate(Field shown, Field year) {}
+
   JoinedTable getMain() {
     return tables.getFirst();
   }
@@ -51,7 +57,7 @@ record FieldFinder(List<JoinedTable> tables) {
     return (findTitle().isPresent() ? 3 : 0)
         + (listPersons().isEmpty() || describesPersons ? 0 : 3)
         + (findShelfmark().isPresent() ? 2 : 0)
-        + (findYear().isPresent() ? 1 : 0)
+        + (findDate().isPresent() ? 1 : 0)
         + (findKind().isPresent() ? 1 : 0)
         + (main.hasRole(RECORD) ? 2 : 0)
         + (main.table().linkTemplate() == null ? 0 : 4)
@@ -99,7 +105,7 @@ record FieldFinder(List<JoinedTable> tables) {
   }
 
   /** Prefers the main table, and there a column that has a type for dates. */
-  Optional<Field> findYear() {
+  Optional<RecordDate> findDate() {
     for (JoinedTable table : tables) {
       if (table.parent() == null
           || (table.route().equals("R")
@@ -109,18 +115,24 @@ record FieldFinder(List<JoinedTable> tables) {
                 .filter(column -> !column.local() && rankDate(column) > 0)
                 .max(Comparator.comparingInt(FieldFinder::rankDate));
         if (date.isPresent()) {
-          String column = table.formatColumn(date.get());
-          String year =
-              switch (date.get().type()) {
-                case INTEGER -> column;
-                case TEXT -> "YEAR(CAST(" + column + " AS PERIOD))";
-                default -> "YEAR(" + column + ")";
-              };
-          return Optional.of(new Field(table, year, "year"));
+          return Optional.of(createDate(table, date.get()));
         }
       }
     }
     return Optional.empty();
+  }
+
+  private static RecordDate createDate(JoinedTable table, Column column) {
+    String sql = table.formatColumn(column);
+    if (column.type() == ValueType.INTEGER || column.type() == ValueType.DATE) {
+      Field year =
+          new Field(table, column.type() == ValueType.DATE ? "YEAR(" + sql + ")" : sql, "year");
+      return new RecordDate(year, year);
+    }
+    String period = column.type() == ValueType.TEXT ? "CAST(" + sql + " AS PERIOD)" : sql;
+    return new RecordDate(
+        new Field(table, period, "date"),
+        new Field(table, "YEAR(PERIOD_START(" + period + "))", "year"));
   }
 
   private static int rankDate(Column column) {
@@ -167,8 +179,12 @@ record FieldFinder(List<JoinedTable> tables) {
   /** In the main table, reads only the columns with {@code personWord}, such as "sender". */
   private static Optional<Person> findPerson(JoinedTable table, String personWord) {
     Predicate<String> belongs =
-        name -> table.parent() != null || NameRole.findPersonWord(name).equals(personWord);
-    Predicate<String> isName = belongs.and(name -> !AUTHORITY.matchesName(name));
+        name ->
+            (table.parent() != null || NameRole.findPersonWord(name).equals(personWord))
+                && !CIRCUMSTANCE.matchesName(name);
+    Predicate<String> isId =
+        name -> AUTHORITY.matchesName(name) || (PERSON.matchesName(name) && ID.matchesName(name));
+    Predicate<String> isName = belongs.and(isId.negate());
     Predicate<String> isPart = name -> SURNAME.matchesName(name) || FORENAME.matchesName(name);
     boolean isAnonymous = table.parent() == null && personWord.isEmpty();
     List<Column> wholeNames =
@@ -187,8 +203,8 @@ record FieldFinder(List<JoinedTable> tables) {
         : Optional.of(
             new Person(
                 parts.stream().map(column -> Field.ofColumn(table, column)).toList(),
-                table.listTexts(belongs.and(AUTHORITY::matchesName)).stream()
-                    .findFirst()
+                table.listTexts(belongs.and(isId)).stream()
+                    .min(Comparator.comparing(column -> !AUTHORITY.matchesName(column.name())))
                     .map(column -> Field.ofColumn(table, column))));
   }
 

@@ -96,8 +96,9 @@ record JoinedTable(
     return personKeys.size() == 1 ? personKeys.getFirst() : null;
   }
 
-  /** Lists {@code main}, then the tables around it, the nearest first. */
-  static List<JoinedTable> listTables(Layout layout, List<Reference> references, Table main) {
+  /** Lists {@code main}, then the tables around it, the nearest first. Their aliases end in {@code aliasSuffix}. */
+  static List<JoinedTable> listTables(
+      Layout layout, List<Reference> references, Table main, String aliasSuffix) {
     List<JoinedTable> tables = new ArrayList<>();
     tables.add(new JoinedTable(null, main, main.name(), "", "", ""));
     Set<String> aliases = new HashSet<>(Set.of(main.name().toLowerCase(Locale.ROOT)));
@@ -115,7 +116,8 @@ record JoinedTable(
           }
           String keyName = layout.getColumn(reference.key).name();
           String alias =
-              step.equals("F") ? KEY_SUFFIX.matcher(keyName).replaceFirst("") : table.name();
+              (step.equals("F") ? KEY_SUFFIX.matcher(keyName).replaceFirst("") : table.name())
+                  + aliasSuffix;
           while (!aliases.add(alias.toLowerCase(Locale.ROOT))) {
             alias += "_" + tables.size();
           }
@@ -153,18 +155,19 @@ record JoinedTable(
         .toList();
   }
 
-  /** Lists the {@code LEFT JOIN} clauses that lead here. */
-  List<String> listJoins() {
+  /** Lists the joined tables that lead here, which end with this one. */
+  List<JoinedTable> listPath() {
     if (parent == null) {
       return List.of();
     }
-    List<String> joins = new ArrayList<>(parent.listJoins());
-    joins.add(
-        "LEFT JOIN %s%s ON %s"
-            .formatted(
-                quoteName(table.name()),
-                alias.equals(table.name()) ? "" : " " + quoteName(alias),
-                on));
-    return joins;
+    List<JoinedTable> path = new ArrayList<>(parent.listPath());
+    path.add(this);
+    return path;
+  }
+
+  String formatJoin() {
+    return "LEFT JOIN %s%s ON %s"
+        .formatted(
+            quoteName(table.name()), alias.equals(table.name()) ? "" : " " + quoteName(alias), on);
   }
 }

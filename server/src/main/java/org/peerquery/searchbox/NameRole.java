@@ -1,6 +1,7 @@
 package org.peerquery.searchbox;
 
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.peerquery.logic.Meaning;
 
 /**
@@ -19,6 +20,9 @@ enum NameRole {
   SURNAME("primary", Meaning.SURNAME),
   FORENAME("rest", Meaning.FORENAME),
   AUTHORITY("control isni uri", Meaning.AUTHORITY),
+  ID("", Meaning.ID),
+  /** What a column such as {@code senderplace} holds instead of a name or an id. */
+  CIRCUMSTANCE("", Meaning.PLACE, Meaning.DATE, Meaning.ROLE),
   HOLDER("repo", Meaning.HOLDER),
   /** The value of an attribute-value table. */
   VALUE("content label literal value wert");
@@ -41,8 +45,16 @@ enum NameRole {
     return NAME.matchesName(columnName) || SURNAME.matchesName(columnName);
   }
 
-  /** Returns {@code sender} for {@code sender_gnd}, and an empty text without such a word. */
+  /**
+   * Returns {@code sender} for {@code sender_gnd} and {@code senderid}, and an empty text without
+   * such a word.
+   */
   static String findPersonWord(String name) {
-    return Meaning.streamWords(name).filter(PERSON::matchesName).findFirst().orElse("");
+    String word = Meaning.streamWords(name).filter(PERSON::matchesName).findFirst().orElse("");
+    return IntStream.range(1, word.length())
+        .mapToObj(length -> word.substring(0, length))
+        .filter(PERSON::matchesName)
+        .findFirst()
+        .orElse(word);
   }
 }

@@ -99,7 +99,11 @@ final class PublicSearchRoutes {
     if (name == null) {
       return CompletableFuture.completedFuture(
           ApiResponse.ofFields(
-              200, json -> writeStrings(json, "queries", List.copyOf(queries.keySet()))));
+              200,
+              json -> {
+                writeStrings(json, "columns", searchBox.getBox().listSearchedColumns());
+                writeStrings(json, "queries", List.copyOf(queries.keySet()));
+              }));
     }
     SearchBox.Statement query = queries.get(name);
     if (query == null) {

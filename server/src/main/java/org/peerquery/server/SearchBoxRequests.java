@@ -32,19 +32,23 @@ final class SearchBoxRequests {
   }
 
   /** The first call for a layout examines all its tables, so call this on a worker. */
-  Map<String, SearchBox.Statement> createQueries(ApiCall call) {
+  SearchBox getBox() {
     Layout layout = layoutSupplier.get();
     CachedBox current = cached;
     if (current == null || !current.layout.equals(layout)) {
       current = new CachedBox(layout, new SearchBox(layout, settings));
       cached = current;
     }
+    return current.box;
+  }
+
+  Map<String, SearchBox.Statement> createQueries(ApiCall call) {
     Map<String, String> filters = new HashMap<>();
     for (String name : SearchBox.Request.FILTER_NAMES) {
       filters.computeIfAbsent(name, call::getQueryParameter);
     }
     Map<String, List<String>> parameters = call.uri().parameters();
-    return current.box.createQueries(
+    return getBox().createQueries(
         new SearchBox.Request(
             Objects.requireNonNullElse(call.getQueryParameter("text"), ""),
             filters,
@@ -57,6 +61,7 @@ final class SearchBoxRequests {
     return ApiResponse.ofFields(
         200,
         json -> {
+          writeStrings(json, "columns", getBox().listSearchedColumns());
           json.writeObjectFieldStart("queries");
           for (Map.Entry<String, SearchBox.Statement> query : queries.entrySet()) {
             json.writeObjectFieldStart(query.getKey());

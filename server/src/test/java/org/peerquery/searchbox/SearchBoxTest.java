@@ -59,7 +59,7 @@ class SearchBoxTest {
                 .toList());
     Map<String, SearchBox.Statement> queries =
         createQueries(schema, Files.readString(Path.of("examples", member, "peer.yaml")));
-    assertThat(queries.get("rows").sql()).contains("SEARCH((" + expectedColumns + "), ?)");
+    assertThat(queries.get("rows").sql()).contains("SEARCH((" + expectedColumns + "), ?, ");
     assertThat(String.join(" ", queries.keySet()))
         .isEqualTo("rows archive" + (expectedQueries == null ? "" : " " + expectedQueries));
   }
@@ -74,7 +74,7 @@ class SearchBoxTest {
         .satisfies(
             rows -> {
               assertThat(rows.sql())
-                  .contains("SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?)");
+                  .contains("SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?, \"Order\")");
               assertThat(rows.params()).containsExactly("it's");
             });
   }
@@ -106,7 +106,33 @@ class SearchBoxTest {
             query ->
                 assertThat(query.sql())
                     .contains(
-                        "SEARCH((photo.motif, tag.word), ?) AND (photo.is_public OR FALSE\n)"));
+                        "SEARCH((photo.motif, tag.word), ?, photo) AND (photo.is_public OR FALSE\n)"));
+  }
+
+  @Test
+  void findsTheAddresseeBehindTheOtherColumnsOfTheSender() throws Exception {
+    String schema =
+        "CREATE TABLE letters (sender TEXT, senderid TEXT, senderplace TEXT, senderplaceid TEXT, addressee TEXT, addresseeid TEXT)";
+    Map<String, SearchBox.Statement> queries = createQueries(schema, "tables: all");
+    assertThat(queries.get("rows").sql()).contains("SEARCH((letters.sender, letters.addressee),");
+    assertThat(queries.get("person_2").sql()).contains("letters.addresseeid AS id");
+  }
+
+  @Test
+  void conditionOnAJoinedTableFitsEveryQuery() throws Exception {
+    String schema =
+        """
+        CREATE TABLE unit (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE unit_agent (unit_id INTEGER REFERENCES unit (id), name TEXT);
+        CREATE TABLE unit_place (unit_id INTEGER REFERENCES unit (id), name TEXT);
+        """;
+    String settings =
+        "table: unit, columns: [title, unit_agent.name, unit_place.name], where: unit_place.name <> 'Paris'";
+    assertThat(createQueries(schema, "tables: all\nsearch_box: {" + settings + "}").values())
+        .allSatisfy(
+            query ->
+                assertThat(query.sql())
+                    .contains("unit_place.unit_id = unit.id AND (unit_place.name <> 'Paris'"));
   }
 
   @Test

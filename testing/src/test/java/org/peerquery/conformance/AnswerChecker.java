@@ -9,6 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.execute.Answer;
+import org.peerquery.logic.SearchPattern;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
@@ -52,10 +55,24 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
     Set<String> covered = new TreeSet<>(reference.getOrigins());
     covered.removeAll(answer.unreached().keySet());
     List<Row> missing = findMissingRows(rows, evaluateOn(covered).unlimitedRows());
-    if (!missing.isEmpty()) {
+    if (!missing.isEmpty() && !mayWithholdRows(answer)) {
       return "missing rows of covered peers: " + missing + " of " + covered + " are not in " + rows;
     }
     return findWrongSources(answer);
+  }
+
+  /** {@link SearchExclusionTest} checks that only the rows at risk are withheld. */
+  private boolean mayWithholdRows(Answer answer) {
+    return !answer.isComplete()
+        && query.branches().stream()
+            .flatMap(branch -> Conditions.listSearches(branch).stream())
+            .anyMatch(
+                search ->
+                    !search.records().isEmpty()
+                        && SearchPattern.parsePattern(search.text()).hasExclusions()
+                        && (reference.hasNetworkScope()
+                            || Expressions.listFromIndexes(search.listKeyExpressions()).size()
+                                > 1));
   }
 
   private static @Nullable String findNeedlessFailure(Answer answer, Set<String> failingPeers) {
