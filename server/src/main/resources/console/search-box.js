@@ -11,6 +11,7 @@ import { createRecordLink } from "./result-table.js";
 export const SEARCH_BOX_TITLE = "";
 export const SEARCH_BOX_LABEL = "Names or words";
 const NOUN = "record";
+const WHOLE_YEARS = /^(\d{4})-01-01\/(\d{4})-12-31$/;
 
 export function createSyntaxNote() {
   return createNote(
@@ -112,7 +113,7 @@ export function mergeRecords(answer) {
   if (answer.limit_reached && rowIndexes.length > 1) rowIndexes.pop();
   const rows = rowIndexes.map((indexes) =>
     answer.columns.map((_, column) =>
-      joinCells(indexes.map((index) => answer.rows[index][column])),
+      joinCells(indexes.map((index) => readCell(answer, index, column))),
     ),
   );
   const sources = rowIndexes.map((indexes) => [
@@ -128,6 +129,13 @@ export function mergeRecords(answer) {
     rows: rows.map((row) => columnIndexes.map((column) => row[column])),
   };
   return { merged, shown, rowIndexes };
+}
+
+/** Spells a date of whole years without its days. @param {Answer} answer @param {number} index @param {number} column */
+function readCell(answer, index, column) {
+  const cell = answer.rows[index][column];
+  const years = answer.columns[column] === "date" && WHOLE_YEARS.exec(formatCell(cell));
+  return years ? [...new Set(years.slice(1))].join("/") : cell;
 }
 
 /** @param {Cell[]} cells */
