@@ -159,7 +159,10 @@ public record SearchPattern(List<Alternative> alternatives) {
 
   private static List<Domain> listDomains(List<Phrase> phrases) {
     return new SearchPattern(
-            phrases.stream().distinct().map(each -> new Alternative(List.of(each), List.of())).toList())
+            phrases.stream()
+                .distinct()
+                .map(each -> new Alternative(List.of(each), List.of()))
+                .toList())
         .listCandidateDomains(1);
   }
 

@@ -16,8 +16,8 @@ public final class SearchScopes {
 
   /**
    * Lists the selects of the <i>witnesses</i>: the rows whose words can count for a row of {@code
-   * branch}. Their outputs are {@link Condition.Search#listKeyExpressions}, with NULL for the tables
-   * that they do not search.
+   * branch}. Their outputs are {@link Condition.Search#listKeyExpressions}, with NULL for the
+   * tables that they do not search.
    */
   public static List<Select> listWitnessSelects(Select branch, Condition.Search search) {
     List<Integer> searchedIndexes = Expressions.listFromIndexes(search.operands());

@@ -110,8 +110,7 @@ public final class Rows {
     ToLongFunction<Row> scorer = SearchMatcher.createScorer(query, rows);
     Map<Row, Long> scores = new HashMap<>();
     return createComparator(keys.subList(0, index), 0)
-        .thenComparingLong(
-            row -> -scores.computeIfAbsent(row, scorer::applyAsLong))
+        .thenComparingLong(row -> -scores.computeIfAbsent(row, scorer::applyAsLong))
         .thenComparing(
             createComparator(
                 keys.stream().filter(key -> !key.equals(SortKey.RELEVANCE)).toList(),

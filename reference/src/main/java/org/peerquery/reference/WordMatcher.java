@@ -127,8 +127,7 @@ final class WordMatcher {
           case "~" -> length < 9 ? 1 : 2;
           default -> 2;
         };
-    return new Word(
-        spellings, match.group(2).equals("*"), editCount);
+    return new Word(spellings, match.group(2).equals("*"), editCount);
   }
 
   private static Stream<String> streamSpellings(MatchResult word) {

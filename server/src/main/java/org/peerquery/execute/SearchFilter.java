@@ -86,7 +86,8 @@ final class SearchFilter {
 
   void addWitness(Row key) {
     listRecords(key)
-        .forEach(record -> witnessesByRecord.computeIfAbsent(record, _ -> new ArrayList<>()).add(key));
+        .forEach(
+            record -> witnessesByRecord.computeIfAbsent(record, _ -> new ArrayList<>()).add(key));
   }
 
   /** Returns whether a witness could change the result of {@link #matchesRow} for {@code row}. */
@@ -174,7 +175,8 @@ final class SearchFilter {
       if (cell != null && other != null) {
         if (cell.equals(other)) {
           sharesRecord |= test.isRecordIndex(index);
-        } else if (!test.isRecordIndex(index) || areDistinctRecords((String) cell, (String) other)) {
+        } else if (!test.isRecordIndex(index)
+            || areDistinctRecords((String) cell, (String) other)) {
           return false;
         }
       }

@@ -124,7 +124,9 @@ final class WitnessSearch {
     Long branchNumber = branch;
     return new ArrayList<>(
         Subsumption.removeSubsumed(
-            rows.getRows().stream().filter(row -> branchNumber.equals(row.get(branchColumn))).toList(),
+            rows.getRows().stream()
+                .filter(row -> branchNumber.equals(row.get(branchColumn)))
+                .toList(),
             execution::checkAnswerDeadline));
   }
 
@@ -159,7 +161,9 @@ final class WitnessSearch {
     for (long branch : test.witnessBranches()) {
       for (Row row : listBranchRows(witnesses, branch)) {
         sourcesByRecord.merge(
-            row.get(start + test.cellCount()), witnesses.getSources(row), SourcedRows::uniteSources);
+            row.get(start + test.cellCount()),
+            witnesses.getSources(row),
+            SourcedRows::uniteSources);
         filter.addWitness(
             new Row(row.toList().subList(start, start + test.keyColumns().size()).toArray()));
       }

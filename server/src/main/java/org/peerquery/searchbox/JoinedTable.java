@@ -96,7 +96,10 @@ record JoinedTable(
     return personKeys.size() == 1 ? personKeys.getFirst() : null;
   }
 
-  /** Lists {@code main}, then the tables around it, the nearest first. Their aliases end in {@code aliasSuffix}. */
+  /**
+   * Lists {@code main}, then the tables around it, the nearest first. Their aliases end in {@code
+   * aliasSuffix}.
+   */
   static List<JoinedTable> listTables(
       Layout layout, List<Reference> references, Table main, String aliasSuffix) {
     List<JoinedTable> tables = new ArrayList<>();

@@ -32,11 +32,13 @@ public final class SearchBox {
    *
    * @param filters the chosen {@code year}, {@code archive} and {@code kind}, the {@code record}
    *     whose ancestors to list, and {@code all} for rows without a limit
-   * @param names the chosen spellings. With {@code ids}, they replace {@code text}, except for its exclusions.
+   * @param names the chosen spellings. With {@code ids}, they replace {@code text}, except for its
+   *     exclusions.
    */
   public record Request(
       String text, Map<String, String> filters, List<String> names, List<String> ids) {
-    public static final List<String> FILTER_NAMES = List.of("archive", "year", "kind", "record", "all");
+    public static final List<String> FILTER_NAMES =
+        List.of("archive", "year", "kind", "record", "all");
   }
 
   private final List<TableSearch> tables = new ArrayList<>();
@@ -101,10 +103,7 @@ public final class SearchBox {
 
   /** Lists the searched columns as {@code table.column}. */
   public List<String> listSearchedColumns() {
-    return tables.stream()
-        .flatMap(table -> table.getSearched().stream())
-        .map(Field::sql)
-        .toList();
+    return tables.stream().flatMap(table -> table.getSearched().stream()).map(Field::sql).toList();
   }
 
   /**

@@ -73,8 +73,7 @@ final class TableSearch {
             .flatMap(fields -> fields)
             .distinct()
             .toList();
-    restrictedTables =
-        listJoinedTables(outputs).stream().filter(this::isReadByCondition).toList();
+    restrictedTables = listJoinedTables(outputs).stream().filter(this::isReadByCondition).toList();
     List<Person> shownPersons = finder.listPersons();
     List<Person> pickedPersons =
         restrictedTables.isEmpty()
@@ -190,7 +189,8 @@ final class TableSearch {
     }
     if (listsAncestors) {
       queries.add(
-          Map.entry("ancestors", createAncestorQuery(request.filters().getOrDefault("record", ""))));
+          Map.entry(
+              "ancestors", createAncestorQuery(request.filters().getOrDefault("record", ""))));
     }
     return queries;
   }

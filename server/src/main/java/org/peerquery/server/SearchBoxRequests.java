@@ -48,12 +48,13 @@ final class SearchBoxRequests {
       filters.computeIfAbsent(name, call::getQueryParameter);
     }
     Map<String, List<String>> parameters = call.uri().parameters();
-    return getBox().createQueries(
-        new SearchBox.Request(
-            Objects.requireNonNullElse(call.getQueryParameter("text"), ""),
-            filters,
-            parameters.getOrDefault("name", List.of()),
-            parameters.getOrDefault("id", List.of())));
+    return getBox()
+        .createQueries(
+            new SearchBox.Request(
+                Objects.requireNonNullElse(call.getQueryParameter("text"), ""),
+                filters,
+                parameters.getOrDefault("name", List.of()),
+                parameters.getOrDefault("id", List.of())));
   }
 
   ApiResponse encodeQueries(ApiCall call) {

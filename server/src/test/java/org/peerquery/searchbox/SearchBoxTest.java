@@ -74,7 +74,8 @@ class SearchBoxTest {
         .satisfies(
             rows -> {
               assertThat(rows.sql())
-                  .contains("SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?, \"Order\")");
+                  .contains(
+                      "SEARCH((\"Order\".\"from\", \"Order\".\"a \"\"b\"\"\"), ?, \"Order\")");
               assertThat(rows.params()).containsExactly("it's");
             });
   }

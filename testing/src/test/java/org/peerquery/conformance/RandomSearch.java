@@ -135,9 +135,11 @@ final class RandomSearch {
               });
     }
     return "SEARCH((%s), '%s'%s)"
-        .formatted(String.join(", ", columns.stream().map(SharedColumn::sql).toList()), text,
- // Derived from the text, so that the seeds keep their other draws.
- text.length() % 4 == 0 ? ", " + body.getEntries().getFirst().alias() : "");
+        .formatted(
+            String.join(", ", columns.stream().map(SharedColumn::sql).toList()),
+            text,
+            // Derived from the text, so that the seeds keep their other draws.
+            text.length() % 4 == 0 ? ", " + body.getEntries().getFirst().alias() : "");
   }
 
   private static @Nullable String formatYear(SharedColumn column) {

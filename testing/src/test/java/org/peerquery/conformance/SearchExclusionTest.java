@@ -198,7 +198,8 @@ final class SearchExclusionTest {
         createNetwork(
             Map.of(
                 "asker",
-                schema + "INSERT INTO letter VALUES ('Letter I', NULL, 'a'), ('Letter II', NULL, 'b');",
+                schema
+                    + "INSERT INTO letter VALUES ('Letter I', NULL, 'a'), ('Letter II', NULL, 'b');",
                 "lexicon",
                 schema + "INSERT INTO biography VALUES ('a', 'poet'), ('b', 'doctor');",
                 "archive",
