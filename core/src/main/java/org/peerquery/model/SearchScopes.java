@@ -94,7 +94,7 @@ public final class SearchScopes {
       previousCount = kept.size();
       for (Integer index : List.copyOf(kept)) {
         if (!readIndexes.contains(index) && !connectsEntries(branch, index, kept, links)) {
-          kept.remove(index);
+          kept.remove(/* element */ index);
           links.removeIf(link -> listFromIndexes(link).contains(index));
         }
       }

@@ -85,8 +85,8 @@ final class SearchExclusionTest {
       for (int index = 0; index < 12; index++) {
         List<String> required = List.of(drawWord(random), drawWord(random));
         String excluded = drawWord(random);
-        boolean isRecordScoped = index % 2 == 0;
-        boolean isNarrowed = index % 4 >= 2;
+        boolean isRecordScoped = index >= 6;
+        boolean isNarrowed = index % 2 == 0;
         Set<Long> expected = new HashSet<>();
         for (Letter letter : letters) {
           Set<String> words = new HashSet<>();
