@@ -67,7 +67,7 @@ final class RecordQueryCodec {
     for (RecordProto.RecordQuery.Path path : query.getPathsList()) {
       paths.add(schema.internPath(decodeStep(path, paths, schema)));
       if (path.getIsIncluded()) {
-        shape.set(paths.getLast().getId());
+        shape.set(paths.getLast().getUntestedPath().getId());
       }
     }
     List<Locator.Branch> branches = new ArrayList<>();

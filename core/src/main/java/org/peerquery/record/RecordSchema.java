@@ -1,5 +1,7 @@
 package org.peerquery.record;
 
+import java.util.WeakHashMap;
+import java.lang.ref.WeakReference;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +21,7 @@ import org.peerquery.wire.Messages;
  */
 public final class RecordSchema {
   private static final int MAX_CACHED_REQUEST_COUNT = 32;
+  private static final int FIRST_TESTED_PATH_ID = 1 << 30;
 
   private record RequestKey(Locator.Structure locator, BitSet shape) {}
 
@@ -29,6 +32,13 @@ public final class RecordSchema {
   private final int[] firstColumnIds;
 
   private final Map<JoinPath.Step, JoinPath> pathsByStep = new HashMap<>();
+
+  /** Their constants can be a query's parameters, so each is kept only while it is in use. */
+  private final Map<JoinPath.Step, WeakReference<JoinPath>> testedPathsByStep = new WeakHashMap<>();
+
+  private int testedPathCount;
+
+  /** Those without tests, which alone are part of shapes. */
   private final List<JoinPath> paths = new ArrayList<>();
   private final Map<Integer, BitSet> sharedShapes = new HashMap<>();
   private final LinkedHashMap<RequestKey, RecordQuery> queries =
@@ -64,7 +74,8 @@ public final class RecordSchema {
   }
 
   synchronized JoinPath internPath(JoinPath.Step step) {
-    JoinPath path = pathsByStep.get(step);
+    WeakReference<JoinPath> tested = testedPathsByStep.get(step);
+    JoinPath path = tested == null ? pathsByStep.get(step) : tested.get();
     if (path == null) {
       JoinPath parent = step.parent();
       var untested =
@@ -73,10 +84,17 @@ public final class RecordSchema {
               step.tableIndex(),
               step.equalities(),
               Map.of());
-      JoinPath untestedPath = untested.equals(step) ? null : internPath(untested);
-      path = new JoinPath(this, getFirstPathId() + paths.size(), step, untestedPath);
-      paths.add(path);
-      pathsByStep.put(step, path);
+      if (untested.equals(step)) {
+        path = new JoinPath(this, getFirstPathId() + paths.size(), step, null);
+        paths.add(path);
+        pathsByStep.put(step, path);
+      } else {
+        int id = FIRST_TESTED_PATH_ID + Math.floorMod(testedPathCount++, FIRST_TESTED_PATH_ID);
+        path = new JoinPath(this, id, step, internPath(untested));
+        // The key must be the instance that the path holds.
+        testedPathsByStep.remove(step);
+        testedPathsByStep.put(step, new WeakReference<>(path));
+      }
     }
     return path;
   }
