@@ -1,5 +1,6 @@
 package org.peerquery.cluster;
 
+import org.peerquery.model.MemoryBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -164,7 +165,10 @@ enum JvmProfile {
                   : SMALL_NETWORK_OPTIONS)
               + (coreCount >= MIN_LARGE_HOST_CORE_COUNT ? " " + LARGE_HOST_OPTIONS : "");
     }
-    return List.of((options + " " + hostOptions).split(" "));
+    if (this != COORDINATOR && this != GENERAL) {
+      hostOptions += " -D" + MemoryBudget.STAND_IN_PROPERTY + "=true";
+    }
+    return List.of((options + " " + hostOptions).split(" +"));
   }
 
   /**

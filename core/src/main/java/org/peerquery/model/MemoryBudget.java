@@ -13,7 +13,7 @@ public enum MemoryBudget {
   RECORDS(Kind.CACHE, 14),
   SUMMARIES(Kind.CACHE, 8),
 
-  /** The large requests, dispatch buffers and rows of all running queries. */
+  /** The large requests, rows and replies of all queries, and all unsent messages and responses. */
   QUERIES(Kind.QUERIES, 15),
 
   /** The results that a member's connections to its database compute at once. */
@@ -24,6 +24,7 @@ public enum MemoryBudget {
   WORD_DICTIONARIES(Kind.LIMIT, 20, 16, 1024),
   ROW_DIGESTS(Kind.LIMIT, 6.25),
   ENCODED_SUMMARIES(Kind.LIMIT, 6.25),
+  SNAPSHOT_SUMMARIES(Kind.LIMIT, 12.5, 16, 1024),
   NORMAL_FORM_SAMPLES(Kind.LIMIT, 3.125),
   SPELLINGS(Kind.LIMIT, 12.5),
   SCAN_INDEX(Kind.LIMIT, 12.5),
@@ -37,6 +38,7 @@ public enum MemoryBudget {
   /** Outside the heap. */
   ROW_HASHES(Kind.LIMIT, 100, 0, 256),
   ENCODED_RESULT(Kind.LIMIT, 6.25, 0, 48),
+  FAST_REPLIES(Kind.LIMIT, 6.25, 0, 32),
   SLOW_REPLIES(Kind.LIMIT, 12.5, 0, 96),
   ANSWER(Kind.LIMIT, 12.5),
   COVERAGE(Kind.LIMIT, 12.5, 0, 64),
@@ -64,6 +66,14 @@ public enum MemoryBudget {
   /** A small heap gives the queries up to 40%, so that an answer of the full size fits. */
   private static final long MIN_QUERY_BYTES = 512 << 20;
 
+  /**
+   * Set for a process that coordinates only as a stand-in. Its registry and its own data come first,
+   * so the caches and {@link #MIN_QUERY_BYTES} are halved.
+   */
+  public static final String STAND_IN_PROPERTY = "peerquery.standIn";
+
+  private static final boolean IS_STAND_IN = Boolean.getBoolean(STAND_IN_PROPERTY);
+
   private final Kind kind;
   private final double percentage;
   private final long minBytes;
@@ -85,17 +95,22 @@ public enum MemoryBudget {
   }
 
   public long computeBytes(long heapBytes) {
+    return computeBytes(heapBytes, IS_STAND_IN);
+  }
+
+  private long computeBytes(long heapBytes, boolean isStandIn) {
+    int divisor = isStandIn ? 2 : 1;
     return Math.clamp(
-        Math.round(heapBytes * percentage / 100),
-        kind == Kind.QUERIES ? Math.min(MIN_QUERY_BYTES, heapBytes / 5 * 2) : minBytes,
+        Math.round(heapBytes * percentage / 100 / (kind == Kind.CACHE ? divisor : 1)),
+        kind == Kind.QUERIES ? Math.min(MIN_QUERY_BYTES / divisor, heapBytes / 5 * 2) : minBytes,
         maxBytes);
   }
 
   /** Returns what the full caches and the running queries hold together. */
-  static long computeReservedBytes(long heapBytes) {
+  public static long computeReservedBytes(long heapBytes, boolean isStandIn) {
     return Arrays.stream(values())
         .filter(share -> share.kind != Kind.LIMIT)
-        .mapToLong(share -> share.computeBytes(heapBytes))
+        .mapToLong(share -> share.computeBytes(heapBytes, isStandIn))
         .sum();
   }
 }

@@ -10,7 +10,7 @@ class MemoryBudgetTest {
   @CsvSource({"256, 95", "2048, 80", "4096, 70", "12288, 70"})
   void fullCachesAndQueriesLeaveRoomInTheHeap(long heapMebibytes, long maxPercentage) {
     long heapBytes = heapMebibytes << 20;
-    assertThat(MemoryBudget.computeReservedBytes(heapBytes))
+    assertThat(MemoryBudget.computeReservedBytes(heapBytes, false))
         .isLessThan(heapBytes * maxPercentage / 100);
   }
 }

@@ -24,6 +24,9 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
   /** The request id of an {@code ERROR} frame that states why the connection closes. */
   static final int CONNECTION_ERROR_ID = 0;
 
+  /** The first release that reads {@link Kind#ABORT}. */
+  static final int ABORT_RELEASE = 2;
+
   static final byte[] NO_PAYLOAD = new byte[0];
   static final Frame PING = new Frame(Kind.PING, 0, 0, 0, NO_PAYLOAD);
   static final Frame PONG = new Frame(Kind.PONG, 0, 0, 0, NO_PAYLOAD);
@@ -42,7 +45,10 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
     MESSAGE,
     STREAM_DATA,
     FRAGMENT,
-    DEFLATED_FRAGMENT;
+    DEFLATED_FRAGMENT,
+
+    /** Discards the latest unfinished frame. Only the accepting end sends it. */
+    ABORT;
 
     boolean isFragment() {
       return this == FRAGMENT || this == DEFLATED_FRAGMENT;
@@ -129,11 +135,18 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
     return new Header(kind, typeCode, requestId, timeoutMillis, payload.length, isFragmented);
   }
 
-  /** Frames of one lane keep their order: those of one request, one stream or one message type. */
+  /**
+   * Frames of one lane keep their order: those of one request, one message type, one stream, or one
+   * reply within a stream.
+   */
   long getLane() {
     return kind == Kind.STREAM_DATA || kind == Kind.MESSAGE
-        ? -1L - typeCode
+        ? computeStreamLane(typeCode, requestId)
         : Integer.toUnsignedLong(requestId);
+  }
+
+  static long computeStreamLane(int typeCode, int replyId) {
+    return -1L - typeCode - Integer.toUnsignedLong(replyId) * MessageType.CODE_COUNT;
   }
 
   /** Returns the exception that an {@code ERROR} frame carries. */

@@ -107,6 +107,9 @@ final class FrameReader {
       } else if (partial != null && frame.kind().isFragment()) {
         appendFragment(partial, frame);
       } else {
+        if (partial != null && frame.kind() == Frame.Kind.ABORT) {
+          partial = partial.interrupted;
+        }
         listener.handleFrame(frame);
       }
     }

@@ -1,5 +1,6 @@
 package org.peerquery.transport;
 
+import org.peerquery.model.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,15 @@ final class InboundConnection extends Connection {
   private static final int MAX_MEMBER_REQUEST_COUNT = 4_096;
   private static final int MAX_NON_MEMBER_REQUEST_COUNT = 8;
   private static final long MAX_KERNEL_TICK_MILLIS = 10;
+
+  /** A larger response is refused if the sender does not read the earlier ones. */
+  private static final int MAX_SMALL_RESPONSE_BYTES = 256 << 10;
+
+  /** While all queues together hold less, a burst of responses may exceed one queue's bound. */
+  private static final long MAX_BURST_BYTES = MemoryBudget.QUERIES.getBytes() / 4;
+
+  /** An unsent reply is dropped this long after its timeout, so that the sender's timer is first. */
+  private static final long DISCARD_DELAY_MILLIS = 1_000;
 
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -118,6 +128,7 @@ final class InboundConnection extends Connection {
         if (deadline != null) {
           deadline.cancel();
         }
+        discardReplies(frame.getLane());
       }
       case MESSAGE -> {
         if (isMember && handler instanceof Acceptor.ForMessages messages) {
@@ -134,7 +145,7 @@ final class InboundConnection extends Connection {
           closeChannel();
         }
       }
-      case PONG, RESPONSE, ERROR, FRAGMENT, DEFLATED_FRAGMENT ->
+      case PONG, RESPONSE, ERROR, FRAGMENT, DEFLATED_FRAGMENT, ABORT ->
           throw Frame.createError("unexpected " + frame.kind());
     }
     if (!isMember) {
@@ -183,7 +194,7 @@ final class InboundConnection extends Connection {
           case REQUEST ->
               acceptor.findHandler(header.typeCode()) instanceof Acceptor.ForRequests requests
                   && requests.allowsNonMembers();
-          case MESSAGE, STREAM_DATA, FRAGMENT, DEFLATED_FRAGMENT -> false;
+          case MESSAGE, STREAM_DATA, FRAGMENT, DEFLATED_FRAGMENT, ABORT -> false;
           case PING, PONG, RESPONSE, ERROR, CANCEL -> true;
         };
     if (refresh == Refresh.NOT_STARTED && (isTooLarge || !isOpenToNonMembers)) {
@@ -257,6 +268,8 @@ final class InboundConnection extends Connection {
 
   private void startRequest(Frame frame, Acceptor.@Nullable Handler handler) {
     int requestId = frame.requestId();
+    // A handler's deadline is shorter, and its response may follow that.
+    Deadline senderDeadline = Deadline.afterMillis(frame.timeoutMillis());
     try {
       RequestHandler requestHandler = authorizeRequest(frame, handler);
       Message request = createMessage(frame);
@@ -265,10 +278,10 @@ final class InboundConnection extends Connection {
           requestHandler
               .handleRequest(request)
               .whenCompleteAsync(
-                  (response, error) -> finishRequest(requestId, response, error),
+                  (response, error) -> finishRequest(requestId, senderDeadline, response, error),
                   context.eventLoop());
     } catch (RuntimeException e) {
-      finishRequest(requestId, Frame.NO_PAYLOAD, e);
+      finishRequest(requestId, senderDeadline, Frame.NO_PAYLOAD, e);
     }
   }
 
@@ -311,8 +324,8 @@ final class InboundConnection extends Connection {
     return requests.handler();
   }
 
-  private void finishRequest(int requestId, byte[] response, @Nullable Throwable error) {
-    runningRequests.remove(requestId);
+  private void finishRequest(int requestId, Deadline senderDeadline, byte[] response, @Nullable Throwable error) {
+    Deadline deadline = runningRequests.remove(requestId);
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (cause instanceof PeerQueryException codedError) {
       writeFrame(Frame.ofError(requestId, codedError));
@@ -326,8 +339,38 @@ final class InboundConnection extends Connection {
                   "internal error at peer " + context.identity().getName() + "; see its log")));
     } else if (response.length > Transport.MAX_PAYLOAD_BYTES) {
       writeFrame(Frame.ofError(requestId, NettyTransport.createSizeError(response)));
+    } else if (response.length > MAX_SMALL_RESPONSE_BYTES
+        && !hasQueueSpace()
+        && SendQueue.getTotalBytes() > MAX_BURST_BYTES) {
+      writeFrame(
+          Frame.ofError(
+              requestId,
+              new PeerQueryException(
+                  ErrorCode.OVERLOADED,
+                  "peer "
+                      + context.identity().getName()
+                      + " has dropped a large response, because "
+                      + sender
+                      + " has not read the earlier ones; retry later")));
     } else {
-      writeFrame(new Frame(Frame.Kind.RESPONSE, 0, requestId, 0, response));
+      writeReply(
+          new Frame(Frame.Kind.RESPONSE, 0, requestId, 0, response),
+          deadline != null && deadline.isCancelled() ? 0 : senderDeadline.getRemainingMillis());
+    }
+  }
+
+  private void writeReply(Frame frame, long timeoutMillis) {
+    writeFrame(frame);
+    long lane = frame.getLane();
+    if (frame.payload().length > Frame.FRAGMENT_BYTES && isLaneQueued(lane)) {
+      var _ = context.scheduleTask(() -> discardReplies(lane), timeoutMillis + DISCARD_DELAY_MILLIS);
+    }
+  }
+
+  private void discardReplies(long lane) {
+    if (isLaneQueued(lane)) {
+      Member member = context.addressBook().findMember(sender);
+      discardLane(lane, isMember && member != null && member.releaseNumber() >= Frame.ABORT_RELEASE);
     }
   }
 
@@ -341,6 +384,16 @@ final class InboundConnection extends Connection {
     @Override
     public void sendData(byte[] payload) {
       writeFrame(Frame.ofStreamData(typeCode, payload));
+    }
+
+    @Override
+    public void sendReply(int replyId, byte[] payload, long timeoutMillis) {
+      writeReply(new Frame(Frame.Kind.STREAM_DATA, typeCode, replyId, 0, payload), timeoutMillis);
+    }
+
+    @Override
+    public void discardReplies(int replyId) {
+      InboundConnection.this.discardReplies(Frame.computeStreamLane(typeCode, replyId));
     }
 
     @Override

@@ -8,6 +8,19 @@ public interface MessageStream {
   /** Queues {@code payload}. The caller bounds the queue by consulting {@link #isWritable}. */
   void sendData(byte[] payload);
 
+  /**
+   * Queues a large reply, which the stream's other messages may overtake. Its unsent part is dropped
+   * once {@code timeoutMillis} have passed, or by {@link #discardReplies}.
+   *
+   * @param replyId is not 0
+   */
+  default void sendReply(int replyId, byte[] payload, long timeoutMillis) {
+    sendData(payload);
+  }
+
+  /** Drops what is unsent of the replies with {@code replyId}. */
+  default void discardReplies(int replyId) {}
+
   boolean isWritable();
 
   /** Why a stream ended. */

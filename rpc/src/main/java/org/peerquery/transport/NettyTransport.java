@@ -28,7 +28,7 @@ import org.peerquery.security.Identity;
  * lock.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
-  private static final long REPLY_BUDGET_BYTES = 32 << 20;
+  private static final long REPLY_BUDGET_BYTES = MemoryBudget.FAST_REPLIES.getBytes();
   private static final long SLOW_REPLY_BUDGET_BYTES = MemoryBudget.SLOW_REPLIES.getBytes();
 
   private final TransportContext context;
@@ -181,6 +181,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Returns the thread that owns the streams. */
   public EventLoop getEventLoop() {
     return context.eventLoop();
+  }
+
+  /** Returns the heap that the unsent messages of all transports in this process hold. */
+  public static long getUnsentBytes() {
+    return SendQueue.getTotalBytes();
   }
 
   @Override

@@ -271,6 +271,7 @@ final class OutboundConnection extends Connection {
     watch.recordActivity();
     switch (frame.kind()) {
       case PONG -> establishConnection();
+      case ABORT -> {}
       case RESPONSE, ERROR -> completeRequest(frame);
       case STREAM_DATA ->
           Objects.requireNonNull(streamListeners.get(frame.typeCode()), "stream listener")

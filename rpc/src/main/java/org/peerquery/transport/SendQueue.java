@@ -1,5 +1,7 @@
 package org.peerquery.transport;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -18,15 +20,23 @@ final class SendQueue {
   /** A shorter payload fits three packets in any case. */
   static final int MIN_COMPRESSED_BYTES = 4 << 10;
 
+  private static final Frame ABORT = new Frame(Frame.Kind.ABORT, 0, 0, 0, Frame.NO_PAYLOAD);
+
+  /** The payloads that all queues of this process hold. */
+  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
   private static final class Entry {
-    final Frame frame;
+    Frame frame;
+    final int payloadLength;
     final long sequenceNumber;
     boolean compresses;
+    boolean isAborted;
     int sentLength;
     @Nullable Entry nextInLane;
 
     Entry(Frame frame, long sequenceNumber, boolean compresses) {
       this.frame = frame;
+      this.payloadLength = frame.payload().length;
       this.sequenceNumber = sequenceNumber;
       this.compresses = compresses;
     }
@@ -45,6 +55,7 @@ final class SendQueue {
 
   private long nextSequenceNumber;
   private long queuedBytes;
+  private long heldBytes;
   private int position;
 
   SendQueue(TlsBuffers buffers, FragmentCodec codec) {
@@ -55,6 +66,49 @@ final class SendQueue {
   /** Returns the bytes that wait, before compression. */
   long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  static long getTotalBytes() {
+    return TOTAL_BYTES.get();
+  }
+
+  boolean hasLane(long lane) {
+    return lastEntriesByLane.containsKey(lane);
+  }
+
+  /**
+   * Drops the frames of {@code lane}.
+   *
+   * @param mayAbort whether the other end reads {@code ABORT}. If not, a started frame is finished.
+   */
+  void discardLane(long lane, boolean mayAbort) {
+    if (lastEntriesByLane.remove(lane) == null) {
+      return;
+    }
+    Entry first =
+        Stream.concat(startedEntries.stream(), readyEntries.values().stream())
+            .filter(entry -> !entry.isAborted && entry.frame.getLane() == lane)
+            .findFirst()
+            .orElseThrow();
+    boolean isStarted = readyEntries.remove(first.sequenceNumber) == null;
+    for (Entry entry = isStarted ? first.nextInLane : first; entry != null; entry = entry.nextInLane) {
+      queuedBytes -= entry.frame.getSize();
+      addHeldBytes(-entry.payloadLength);
+    }
+    first.nextInLane = null;
+    if (isStarted && mayAbort) {
+      queuedBytes -= first.payloadLength - first.sentLength;
+      addHeldBytes(-first.payloadLength);
+      first.isAborted = true;
+      first.frame = ABORT;
+    } else if (isStarted) {
+      lastEntriesByLane.put(lane, first);
+    }
+  }
+
+  private void addHeldBytes(long byteCount) {
+    heldBytes += byteCount;
+    TOTAL_BYTES.addAndGet(byteCount);
   }
 
   void addFrame(Frame frame, boolean mayCompress) {
@@ -70,6 +124,7 @@ final class SendQueue {
       previous.nextInLane = entry;
     }
     queuedBytes += frame.getSize();
+    addHeldBytes(entry.payloadLength);
   }
 
   void clear() {
@@ -77,6 +132,7 @@ final class SendQueue {
     lastEntriesByLane.clear();
     startedEntries.clear();
     queuedBytes = 0;
+    addHeldBytes(-heldBytes);
   }
 
   /** Moves at most one full fragment to the native plaintext buffer, and returns the length. */
@@ -84,6 +140,12 @@ final class SendQueue {
     position = 0;
     while (queuedBytes > 0
         && position + 2 * Frame.HEADER_BYTES + Frame.FRAGMENT_BYTES <= TlsBuffers.TRANSFER_BYTES) {
+      Entry started = startedEntries.peek();
+      if (started != null && started.isAborted) {
+        writeHeader(startedEntries.pop().frame.createHeader(false));
+        queuedBytes -= Frame.HEADER_BYTES;
+        continue;
+      }
       Entry next = pollReadyEntry();
       if (next != null) {
         boolean isFragmented =
@@ -142,6 +204,7 @@ final class SendQueue {
 
   private void finishEntry(Entry entry) {
     queuedBytes -= Frame.HEADER_BYTES;
+    addHeldBytes(-entry.payloadLength);
     if (entry.nextInLane == null) {
       lastEntriesByLane.remove(entry.frame.getLane());
     } else {

@@ -165,6 +165,17 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  final boolean isLaneQueued(long lane) {
+    return queue.hasLane(lane);
+  }
+
+  /** See {@link SendQueue#discardLane}. */
+  final void discardLane(long lane, boolean mayAbort) {
+    boolean hadSpace = hasQueueSpace();
+    queue.discardLane(lane, mayAbort);
+    reportWritability(hadSpace);
+  }
+
   private void startHandshake() throws IOException {
     isOpen = true;
     compresses =

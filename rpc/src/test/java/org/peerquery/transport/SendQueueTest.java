@@ -1,5 +1,7 @@
 package org.peerquery.transport;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +39,37 @@ class SendQueueTest implements FrameReader.Listener {
     }
     receiveAll();
     assertThat(describeLanes(received)).isEqualTo(describeLanes(sent));
+  }
+
+  @Test
+  void discardedLanesDisturbNoOtherAndFreeTheirBytes() {
+    long totalBytes = SendQueue.getTotalBytes();
+    List<Frame> sent = new ArrayList<>();
+    Set<Long> discardedLanes = new HashSet<>();
+    for (int index = 0; index < 600; index++) {
+      // Odd lanes are those of responses. Each takes frames until it is discarded.
+      Frame frame = createFrame(2 * (index / 4 + random.nextInt(4)) + 1, random.nextInt(1 << random.nextInt(12, 21)), random.nextBoolean());
+      if (!discardedLanes.contains(frame.getLane())) {
+        sent.add(frame);
+        queue.addFrame(frame, random.nextBoolean());
+      }
+      sendTurns(random.nextInt(4));
+      if (random.nextInt(5) == 0) {
+        discardedLanes.add(frame.getLane());
+        queue.discardLane(frame.getLane(), /* mayAbort= */ random.nextInt(4) > 0);
+      }
+    }
+    receiveAll();
+    assertThat(received.removeIf(frame -> frame.kind() == Frame.Kind.ABORT)).isTrue();
+    Map<Long, List<Integer>> receivedLanes = describeLanes(received);
+    describeLanes(sent)
+        .forEach(
+            (lane, hashes) -> {
+              List<Integer> arrived = receivedLanes.getOrDefault(lane, List.of());
+              assertThat(arrived).isEqualTo(discardedLanes.contains(lane) ? hashes.subList(0, arrived.size()) : hashes);
+            });
+    assertThat(queue.getQueuedBytes()).isZero();
+    assertThat(SendQueue.getTotalBytes()).isLessThanOrEqualTo(totalBytes);
   }
 
   @Test

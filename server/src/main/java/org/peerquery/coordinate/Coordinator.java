@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -214,9 +216,13 @@ final class Coordinator implements AutoCloseable {
         mayDecline && deadline.getRemainingMillis() >= 2 * QueryBudget.FIRST_CONFIRMATION_MILLIS
             ? firstConfirmations.confirmVersion(speculation)
             : confirmVersion(mayDecline, deadline);
+    // Without a majority, a finished reply waits here until its deadline.
+    MemoryReservation waitingReply = new MemoryReservation(MemoryPool.SHARED);
+    var _ = speculation.thenAccept(reply -> waitingReply.addBytes(reply.getJson().size()));
     return confirmation
         .whenComplete(
             (versions, failure) -> {
+              waitingReply.close();
               if (failure != null || versions.isNewerThan(localView.getVersions())) {
                 speculationDeadline.cancel();
               }

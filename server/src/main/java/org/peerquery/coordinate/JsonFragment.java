@@ -1,11 +1,14 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
+import java.util.ArrayList;
+import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -15,7 +18,6 @@ import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.Exclusion;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.Messages;
 
 /** Writes a piece of JSON text, which may leave objects and arrays open. */
 @FunctionalInterface
@@ -23,32 +25,41 @@ interface JsonFragment {
   JsonFactory FACTORY =
       new JsonFactoryBuilder().disable(StreamWriteFeature.AUTO_CLOSE_CONTENT).build();
 
-  /** Leaves room for the coverage in one message, and for the buffer's copies on the heap. */
+  /** Leaves room for the coverage in one message, and for that message on the heap. */
   long MAX_BYTES = Math.min(Transport.MAX_PAYLOAD_BYTES * 7L / 8, MemoryBudget.ANSWER.getBytes());
 
   void writeTo(JsonGenerator json) throws IOException;
 
+  /** Reserves memory as it writes, and returns the pieces without copying them into one array. */
   static ByteString renderFragment(JsonFragment fragment) {
-    ByteArrayOutputStream bytes =
-        new ByteArrayOutputStream() {
-          @Override
-          public synchronized void write(byte[] source, int offset, int length) {
-            if ((long) size() + length > MAX_BYTES) {
-              throw new PeerQueryException(
-                  ErrorCode.TOO_LARGE,
-                  "the response exceeds "
-                      + (MAX_BYTES >> 20)
-                      + " MiB; select fewer rows or columns, or use 'peerquery export'");
-            }
-            super.write(source, offset, length);
-          }
-        };
-    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+    List<ByteString> pieces = new ArrayList<>();
+    try (MemoryReservation memory = new MemoryReservation(MemoryPool.SHARED);
+        JsonGenerator json =
+            FACTORY.createGenerator(
+                new OutputStream() {
+                  @Override
+                  public void write(int value) {
+                    write(new byte[] {(byte) value}, 0, 1);
+                  }
+
+                  @Override
+                  public void write(byte[] source, int offset, int length) {
+                    if (memory.getHeldBytes() + length > MAX_BYTES) {
+                      throw new PeerQueryException(
+                          ErrorCode.TOO_LARGE,
+                          "the response exceeds "
+                              + (MAX_BYTES >> 20)
+                              + " MiB; select fewer rows or columns, or use 'peerquery export'");
+                    }
+                    memory.reserveBytes(length);
+                    pieces.add(ByteString.copyFrom(source, offset, length));
+                  }
+                })) {
       fragment.writeTo(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Messages.wrapBytes(bytes.toByteArray());
+    return ByteString.copyFrom(pieces);
   }
 
   static void writeStrings(JsonGenerator json, String field, Collection<String> strings)

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.concurrent.Future;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -194,6 +195,10 @@ final class QueryForwarder implements AutoCloseable {
                     }
                     if (failure == null) {
                       response.complete(written);
+                    } else if (reply.state() == Future.State.SUCCESS
+                        && QueryRouter.getErrorCode(failure) == ErrorCode.OVERLOADED) {
+                      // This peer lacks the memory, so another coordinator would not help.
+                      response.completeExceptionally(failure);
                     } else if ((chosen != null
                             ? recordFailure(
                                 target, query.mayDecline(), QueryRouter.getErrorCode(failure))

@@ -1,5 +1,8 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
+import java.util.concurrent.RejectedExecutionException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,8 +60,20 @@ public final class ResponseWriter implements AutoCloseable {
   /** Returns the lists that an answer has omitted, in the full or the compact {@code form}. */
   public static QueryResponse writeCoverage(
       CoverageReference reference, CoverageForm form, boolean gzip) {
-    return createResponse(
-        checkLength(reference.createWriter(form)).completeAnswer(reference.getOpenObject()), gzip);
+    CoverageWriter coverage = checkLength(reference.createWriter(form));
+    try (MemoryReservation _ = reserveBuffers(coverage.getMaxLength(), gzip)) {
+      return createResponse(coverage.completeAnswer(reference.getOpenObject()), gzip);
+    }
+  }
+
+  /**
+   * Reserves the reply, the body of {@code length} and the compressed copies, or throws {@code
+   * OVERLOADED}. A body of any size fits an idle pool.
+   */
+  private static MemoryReservation reserveBuffers(long length, boolean gzip) {
+    MemoryReservation memory = new MemoryReservation(MemoryPool.SHARED);
+    memory.reserveBytes(Math.min((gzip ? 3 : 2) * length, MemoryPool.SHARED.getDispatchLimit()));
+    return memory;
   }
 
   private static CoverageWriter checkLength(CoverageWriter coverage) {
@@ -83,10 +98,22 @@ public final class ResponseWriter implements AutoCloseable {
 
   private CompletableFuture<QueryResponse> encodeBody(
       Supplier<byte[]> body, long length, boolean gzip) {
-    Supplier<QueryResponse> response = () -> createResponse(body.get(), gzip);
-    return length <= (gzip ? MAX_INLINE_GZIP_BYTES : MAX_INLINE_BYTES)
-        ? CompletableFuture.completedFuture(response.get())
-        : CompletableFuture.supplyAsync(response, workers);
+    MemoryReservation memory = reserveBuffers(length, gzip);
+    Supplier<QueryResponse> response =
+        () -> {
+          try (memory) {
+            return createResponse(body.get(), gzip);
+          }
+        };
+    if (length <= (gzip ? MAX_INLINE_GZIP_BYTES : MAX_INLINE_BYTES)) {
+      return CompletableFuture.completedFuture(response.get());
+    }
+    try {
+      return CompletableFuture.supplyAsync(response, workers);
+    } catch (RejectedExecutionException e) {
+      memory.close();
+      throw e;
+    }
   }
 
   private static byte[] compressBody(byte[] body) {

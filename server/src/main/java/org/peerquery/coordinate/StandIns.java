@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +35,24 @@ final class StandIns {
 
   static @Nullable String chooseStandIn(AddressBook addressBook, Predicate<String> isEligible) {
     boolean isSmall = isSmallNetwork(addressBook);
-    return Releases.listCurrentMembers(addressBook.listMembers()).stream()
-        .filter(member -> !member.hasRole(Role.COORDINATOR))
-        .filter(member -> isSmall || member.hasRole(Role.VOTER))
-        .sorted(PREFERENCE.reversed())
+    List<Member> candidates =
+        Releases.listCurrentMembers(addressBook.listMembers()).stream()
+            .filter(member -> !member.hasRole(Role.COORDINATOR))
+            .sorted(PREFERENCE.reversed())
+            .toList();
+    return Stream.concat(
+            candidates.stream()
+                .filter(member -> member.hasRole(Role.VOTER))
+                .limit(Math.max(isSmall ? 0 : 1, countSpareVoters(addressBook))),
+            candidates.stream().filter(member -> isSmall && !member.hasRole(Role.VOTER)))
         .map(Member::name)
         .filter(isEligible)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns how many voters the load of standing in may end without costing their majority. */
+  private static long countSpareVoters(AddressBook addressBook) {
+    return (addressBook.listMembers().stream().filter(member -> member.hasRole(Role.VOTER)).count() - 1) / 2;
   }
 }

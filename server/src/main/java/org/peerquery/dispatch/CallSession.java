@@ -18,6 +18,8 @@ abstract class CallSession implements MessageStream.Listener {
   /** Such results pass a full queue, so that one heavy query does not fail the light ones. */
   private static final int SMALL_RESULT_BYTES = 16 << 10;
 
+  private static final int MAX_BATCHED_REPLY_BYTES = 128 << 10;
+
   private final MessageStream stream;
   private final Map<Long, Deadline> runningCalls = new HashMap<>();
   private DispatchProto.ReplyBatch.Builder replies = DispatchProto.ReplyBatch.newBuilder();
@@ -44,6 +46,7 @@ abstract class CallSession implements MessageStream.Listener {
       if (deadline != null) {
         deadline.cancel();
       }
+      stream.discardReplies(computeReplyId(batch.getCancelledIds(index)));
     }
     for (DispatchProto.Call call : batch.getCallsList()) {
       readCall(call);
@@ -69,14 +72,43 @@ abstract class CallSession implements MessageStream.Listener {
     return runningCalls.remove(callId) != null;
   }
 
+  /** Returns the time that a running call has left, or else 0. */
+  final long getRemainingMillis(long callId) {
+    Deadline deadline = runningCalls.get(callId);
+    return deadline == null ? 0 : deadline.getRemainingMillis();
+  }
+
+  /**
+   * Sends a large reply alone, so that it delays no other, and is dropped when the call is cancelled
+   * or {@code timeoutMillis} have passed. Adds a small one to the next batch.
+   */
+  final void addResults(long callId, DispatchProto.Reply.Builder builder, long timeoutMillis) {
+    DispatchProto.Reply reply = builder.setCallId(callId).build();
+    if (reply.getSerializedSize() <= MAX_BATCHED_REPLY_BYTES) {
+      batchReply(reply);
+    } else {
+      flushReplies();
+      replies.addReplies(reply);
+      stream.sendReply(computeReplyId(callId), takeBatch(), timeoutMillis);
+    }
+  }
+
   /** Adds a reply to the next batch. */
   final void addReply(long callId, DispatchProto.Reply.Builder builder) {
+    batchReply(builder.setCallId(callId).build());
+  }
+
+  private void batchReply(DispatchProto.Reply reply) {
     if (replyByteCount >= Results.FLUSH_BYTES) {
       flushReplies();
     }
-    DispatchProto.Reply reply = builder.setCallId(callId).build();
     replies.addReplies(reply);
     replyByteCount += reply.getSerializedSize();
+  }
+
+  /** Call ids are consecutive, so those with equal reply ids are never in progress together. */
+  private static int computeReplyId(long callId) {
+    return Math.floorMod(callId, Integer.MAX_VALUE) + 1;
   }
 
   /** Sends an encoded batch of replies. */
@@ -88,23 +120,27 @@ abstract class CallSession implements MessageStream.Listener {
     return stream.isWritable();
   }
 
-  /** Returns {@code result}, or a failure if the caller does not read fast enough to take it. */
+  /** Returns {@code result}, or a failure if this or other callers do not read fast enough. */
   final byte[] limitResult(byte[] result) {
-    return result.length <= SMALL_RESULT_BYTES || isWritable()
+    return result.length <= SMALL_RESULT_BYTES || (isWritable() && MemoryPool.SHARED.hasBulkSpace(result.length))
         ? result
         : Results.encodeFailure(UnreachedReason.OVERLOADED);
   }
 
   final void flushReplies() {
     if (replies.getRepliesCount() > 0) {
-      if (isEchoPending) {
-        isEchoPending = false;
-        replies.setEchoNanos(System.nanoTime() + clockOffsetNanos);
-      }
-      byte[] payload = replies.build().toByteArray();
-      replies = DispatchProto.ReplyBatch.newBuilder();
-      replyByteCount = 0;
-      stream.sendData(payload);
+      stream.sendData(takeBatch());
     }
+  }
+
+  private byte[] takeBatch() {
+    if (isEchoPending) {
+      isEchoPending = false;
+      replies.setEchoNanos(System.nanoTime() + clockOffsetNanos);
+    }
+    byte[] payload = replies.build().toByteArray();
+    replies = DispatchProto.ReplyBatch.newBuilder();
+    replyByteCount = 0;
+    return payload;
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,11 @@ public interface Dispatcher {
      */
     default Executor getExecutor() {
       return Thread::startVirtualThread;
+    }
+
+    /** Returns the reservation that counts the delivered rows, or null if none does. */
+    default @Nullable MemoryReservation getMemory() {
+      return null;
     }
   }
 

@@ -132,7 +132,7 @@ final class MemberReads {
 
   /** Receives a result that needed no request, during the screening. */
   synchronized void presetResult(MemberRead read, SubqueryResult result) {
-    if (!collector.reserveRows(result)) {
+    if (!collector.checkReservation(collector.tryReserveRows(read.index(), result))) {
       return;
     }
     if (read.isConfirmed()) {
@@ -168,12 +168,12 @@ final class MemberReads {
   }
 
   /**
-   * Receives a result from records that have arrived.
+   * Receives a result from records that have arrived, whose memory is reserved.
    *
    * @param isCurrent whether the member has read their state after the query began
    */
   void setResult(MemberRead read, SubqueryResult result, boolean isCurrent) {
-    if (!collector.isPending(read.index()) || !collector.reserveRows(result)) {
+    if (!collector.isPending(read.index())) {
       return;
     }
     if (isCurrent || read.isConfirmed()) {

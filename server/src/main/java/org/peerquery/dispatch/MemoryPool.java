@@ -1,18 +1,33 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.transport.NettyTransport;
+import java.util.function.LongSupplier;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.model.MemoryBudget;
 
 /** A bound on the heap that its users hold together. Thread-safe. */
 public final class MemoryPool {
-  /** Holds the large requests, dispatch buffers and rows of all queries in this process. */
-  public static final MemoryPool SHARED = new MemoryPool(MemoryBudget.QUERIES.getBytes());
+  /**
+   * Holds the large requests, rows and replies of all queries in this process. Unsent messages count
+   * too, so a slow receiver stops the work for further ones.
+   */
+  public static final MemoryPool SHARED =
+      new MemoryPool(MemoryBudget.QUERIES.getBytes(), NettyTransport::getUnsentBytes);
+
+  /** A query or reply that holds more must stay within the {@link #getBulkLimit bulk limit}. */
+  static final long MAX_SMALL_BYTES = 1 << 20;
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final LongSupplier externalBytes;
 
   public MemoryPool(long capacityBytes) {
+    this(capacityBytes, () -> 0);
+  }
+
+  private MemoryPool(long capacityBytes, LongSupplier externalBytes) {
     this.capacityBytes = capacityBytes;
+    this.externalBytes = externalBytes;
   }
 
   /** Returns the share of one dispatch or request, which leaves room for others. */
@@ -41,12 +56,32 @@ public final class MemoryPool {
     return tryReserveWithin(byteCount, getBulkLimit());
   }
 
+  /**
+   * Reserves for a query that then holds {@code queryBytes}. The more it holds, the more of the pool
+   * it may fill, so that some of many competing queries finish instead of none.
+   */
+  boolean tryReserveForQuery(long byteCount, long queryBytes) {
+    return queryBytes <= MAX_SMALL_BYTES
+        ? tryReserve(byteCount)
+        : tryReserveWithin(byteCount, Math.min(getBulkLimit(), capacityBytes / 3 + 2 * queryBytes));
+  }
+
+  /** Returns whether {@link #tryReserveBulk} would succeed. */
+  boolean hasBulkSpace(long byteCount) {
+    return usedBytes.get() + externalBytes.getAsLong() + byteCount <= getBulkLimit();
+  }
+
+  /** Counts {@code byteCount} that is already allocated, even beyond the capacity. */
+  public void forceReserve(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
   public void releaseBytes(long byteCount) {
     usedBytes.addAndGet(-byteCount);
   }
 
   private boolean tryReserveWithin(long byteCount, long limitBytes) {
-    if (usedBytes.addAndGet(byteCount) <= limitBytes) {
+    if (usedBytes.addAndGet(byteCount) + externalBytes.getAsLong() <= limitBytes) {
       return true;
     }
     releaseBytes(byteCount);

@@ -172,6 +172,7 @@ final class RecordReads {
   private final AtomicInteger copiedRecordCount = new AtomicInteger();
   private int rowLimit;
   private long replyBytes;
+  private volatile boolean isOutOfMemory;
 
   /** The running fetches that other queries can wait for. */
   private int sharedFetchCount;
@@ -587,12 +588,20 @@ final class RecordReads {
   }
 
   private void evaluateArrivedRecords(Read read) {
-    if (!collector.isFinished()) {
+    if (!collector.isFinished() && !isOutOfMemory) {
       SubqueryResult result = read.evaluateRecords();
       for (Miss miss : read.misses) {
         if (Objects.requireNonNull(read.recordSets[miss.fetchIndex]).isEmpty()) {
           recordAvoidableMiss(miss, FetchScreen::listMissingValueFilters);
         }
+      }
+      // Results that wait for a busy event loop are counted too.
+      UnreachedReason refusal =
+          result == null ? null : collector.tryReserveRows(read.member.index(), result);
+      if (refusal != null) {
+        isOutOfMemory = true;
+        dispatch.runOnEventLoop(() -> collector.failPending(refusal));
+        return;
       }
       dispatch.runOnEventLoop(
           () -> {

@@ -127,7 +127,7 @@ final class RelaySession extends CallSession {
     }
 
     private void sendReply() {
-      addReply(callId, DispatchProto.Reply.newBuilder().setGroup(reply.toProto()));
+      addResults(callId, DispatchProto.Reply.newBuilder().setGroup(reply.toProto()), header.deadline().getRemainingMillis());
       reply = new GroupReply();
       replyScheduler.requestFlush(flushTask);
     }

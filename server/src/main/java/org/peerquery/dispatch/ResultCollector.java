@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.storage.operator.MemoryEstimates;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,13 +40,24 @@ final class ResultCollector {
   private int pendingCount;
   private int maxStragglerCount;
   private boolean isWatchingStragglers;
+  private final @Nullable MemoryReservation queryMemory;
+
+  // Guarded by this object's monitor.
   private long reservedBytes;
+  private long @Nullable [] resultBytes;
+
   private @Nullable List<SubqueryResult> finalResults;
 
   /** Differs from the state of {@code future}, which a caller that times out completes itself. */
   private volatile boolean isFinished;
 
   ResultCollector(int subqueryCount, MemoryPool budget) {
+    this(subqueryCount, budget, null);
+  }
+
+  /** {@code queryMemory} takes over the delivered rows, and holds those of earlier dispatches. */
+  ResultCollector(int subqueryCount, MemoryPool budget, @Nullable MemoryReservation queryMemory) {
+    this.queryMemory = queryMemory;
     this.results = new SubqueryResult[subqueryCount];
     this.pendingCount = subqueryCount;
     this.budget = budget;
@@ -129,22 +141,55 @@ final class ResultCollector {
     if (Results.isEmpty(encodedResult)) {
       return Results.decodeResult(encodedResult);
     }
-    if (!reserveMemory((long) MIN_EXPANSION_FACTOR * encodedResult.length)) {
+    long decodingBytes = (long) MIN_EXPANSION_FACTOR * encodedResult.length;
+    if (!checkReservation(tryReserve(decodingBytes))) {
       return null;
     }
     SubqueryResult result = Results.decodeOrFail(encodedResult);
-    return reserveRows(result) ? result : null;
+    recordResultBytes(index, estimateBytes(result.rows()));
+    return checkReservation(tryReserve(estimateOverhead(result.rows()))) ? result : null;
   }
 
   /**
-   * Reserves memory for the rows of {@code result}. Ends the dispatch and returns false if none is
-   * left.
+   * Reserves memory for a result that was computed from records. Returns why it does not fit, or
+   * null. Thread-safe.
    */
-  boolean reserveRows(SubqueryResult result) {
-    List<Row> rows = result.rows();
-    return !isFinished
-        && (rows.isEmpty()
-            || reserveMemory(CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size()));
+  @Nullable UnreachedReason tryReserveRows(int index, SubqueryResult result) {
+    if (result.rows().isEmpty()) {
+      return null;
+    }
+    long byteCount = estimateBytes(result.rows());
+    recordResultBytes(index, byteCount);
+    return tryReserve(byteCount);
+  }
+
+  /** Ends the dispatch if there is a {@code refusal}. Returns whether it goes on. */
+  boolean checkReservation(@Nullable UnreachedReason refusal) {
+    if (refusal != null) {
+      failPending(refusal);
+    }
+    return !isFinished;
+  }
+
+  private static long estimateOverhead(List<Row> rows) {
+    return rows.isEmpty() ? 0 : CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size();
+  }
+
+  private static long estimateBytes(List<Row> rows) {
+    long byteCount = estimateOverhead(rows);
+    for (Row row : rows) {
+      for (int column = 0; column < row.size(); column++) {
+        byteCount += row.get(column) instanceof String text ? MemoryEstimates.estimateTextBytes(text) : 0;
+      }
+    }
+    return byteCount;
+  }
+
+  private synchronized void recordResultBytes(int index, long byteCount) {
+    if (resultBytes == null) {
+      resultBytes = new long[results.length];
+    }
+    resultBytes[index] = byteCount;
   }
 
   private void watchStragglers() {
@@ -154,17 +199,31 @@ final class ResultCollector {
     }
   }
 
-  private boolean reserveMemory(long byteCount) {
-    if (reservedBytes + byteCount > budget.getDispatchLimit()) {
-      failPending(UnreachedReason.ROW_LIMIT);
-      return false;
+  private synchronized @Nullable UnreachedReason tryReserve(long byteCount) {
+    if (isFinished || byteCount == 0) {
+      return null;
     }
-    if (!budget.tryReserve(byteCount)) {
-      failPending(UnreachedReason.OVERLOADED);
-      return false;
+    long queryBytes = reservedBytes + byteCount + (queryMemory == null ? 0 : queryMemory.getHeldBytes());
+    if (reservedBytes + byteCount > budget.getDispatchLimit() || queryBytes > budget.getBulkLimit()) {
+      return UnreachedReason.ROW_LIMIT;
+    }
+    if (!budget.tryReserveForQuery(byteCount, queryBytes)) {
+      return UnreachedReason.OVERLOADED;
     }
     reservedBytes += byteCount;
-    return true;
+    return null;
+  }
+
+  private synchronized void releaseMemory(List<SubqueryResult> delivered) {
+    if (queryMemory != null && resultBytes != null) {
+      long byteCount = 0;
+      for (int index = 0; index < resultBytes.length; index++) {
+        byteCount += delivered.get(index).rows().isEmpty() ? 0 : resultBytes[index];
+      }
+      queryMemory.addBytes(byteCount);
+    }
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
   }
 
   void setResult(int index, SubqueryResult result) {
@@ -196,8 +255,7 @@ final class ResultCollector {
     pendingCount = 0;
     cancellations.forEach(Runnable::run);
     cancellations.clear();
-    budget.releaseBytes(reservedBytes);
-    reservedBytes = 0;
+    releaseMemory(delivered);
     future.complete(delivered);
   }
 

@@ -191,6 +191,9 @@ final class TableCopier {
           result.failure() == null
               ? rowCount
               : Math.max(2L * rowLimit, ROW_LIMIT_FACTOR * estimatedRowCount));
+    } else if (result.failure() == UnreachedReason.TIMEOUT) {
+      // The link may be too slow for this table, so each further attempt takes twice the fetches.
+      demand.estimatedRowCounts.put(scan.getTableIndex(), 2 * estimatedRowCount);
     }
     return result.failure() == null && Long.valueOf(result.stateId()).equals(member.findStateId())
         ? scan.readCopy(result.rows())

@@ -1,5 +1,6 @@
 package org.peerquery.execute;
 
+import org.peerquery.dispatch.MemoryReservation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -414,6 +415,11 @@ final class Execution {
               @Override
               public Executor getExecutor() {
                 return tasks::add;
+              }
+
+              @Override
+              public MemoryReservation getMemory() {
+                return memory.getDeliveredRows();
               }
 
               @Override

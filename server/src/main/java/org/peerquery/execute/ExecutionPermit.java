@@ -10,4 +10,7 @@ public interface ExecutionPermit {
 
   /** Frees the permit of {@link #acquireLargePermit} until the query is no longer suspended. */
   default void suspendLargePermit() {}
+
+  /** Counts the {@code byteCount} of an answer's rows until the query has written them. */
+  default void retainRows(long byteCount) {}
 }

@@ -1,5 +1,7 @@
 package org.peerquery.execute;
 
+import org.peerquery.storage.operator.MemoryEstimates;
+import org.peerquery.dispatch.MemoryReservation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.MemoryPool;
@@ -21,25 +23,45 @@ final class MemoryAccount implements AutoCloseable {
 
   private final MemoryPool pool;
   private final long rowBytes;
+  private final MemoryReservation deliveredRows;
+
+  /** The part of {@code deliveredRows} that {@link #reserveRows} has been called for. */
+  private long acceptedBytes;
+
+  /** Omits {@code deliveredRows}. */
   private long usedBytes;
+
   private long reservedRowCount;
 
   MemoryAccount(MemoryPool pool, int outputColumnCount) {
     this.rowBytes = ROW_BYTES + (long) OUTPUT_CELL_BYTES * outputColumnCount;
     this.pool = pool;
+    deliveredRows = new MemoryReservation(pool);
+  }
+
+  /** Returns the reservation that counts results from the end of their dispatch on. */
+  MemoryReservation getDeliveredRows() {
+    return deliveredRows;
+  }
+
+  /** Returns a bound on what the rows of the answer hold. */
+  long getAnswerBytes() {
+    return acceptedBytes + usedBytes;
   }
 
   /** Accounts for rows from a peer. Returns why they do not fit, or null. */
   @Nullable UnreachedReason reserveRows(List<Row> rows) {
-    long byteCount = 0;
+    long cellBytes = 0;
     for (Row row : rows) {
-      byteCount += rowBytes;
       for (int column = 0; column < row.size(); column++) {
-        byteCount += CELL_BYTES + (row.get(column) instanceof String text ? text.length() : 0);
+        cellBytes += CELL_BYTES + (row.get(column) instanceof String text ? MemoryEstimates.estimateTextBytes(text) : 0);
       }
     }
-    UnreachedReason refusal = reserveBytes(byteCount);
+    // The rows of an earlier attempt were not delivered to this account.
+    long countedBytes = Math.min(cellBytes, deliveredRows.getHeldBytes() - acceptedBytes);
+    UnreachedReason refusal = reserveBytes(rowBytes * rows.size() + cellBytes - countedBytes);
     if (refusal == null) {
+      acceptedBytes += countedBytes;
       reservedRowCount += rows.size();
     }
     return refusal;
@@ -60,12 +82,13 @@ final class MemoryAccount implements AutoCloseable {
   @Override
   public void close() {
     pool.releaseBytes(getChargedBytes(usedBytes));
+    deliveredRows.close();
   }
 
   private @Nullable UnreachedReason reserveBytes(long byteCount) {
     long charge = getChargedBytes(usedBytes + byteCount) - getChargedBytes(usedBytes);
     if (charge > 0 && !pool.tryReserveBulk(charge)) {
-      return usedBytes + byteCount > pool.getBulkLimit()
+      return deliveredRows.getHeldBytes() + usedBytes + byteCount > pool.getBulkLimit()
           ? UnreachedReason.ROW_LIMIT
           : UnreachedReason.OVERLOADED;
     }

@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.dispatch.MemoryReservation;
+import org.peerquery.dispatch.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.coordinate.coverage.CoverageForm.COMPACT;
@@ -204,6 +206,23 @@ final class AnswerWriterTest {
       }
     }
     assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void largeAnswersAreRefusedWhileOthersHoldTheMemoryAndSmallOnesAreNot() {
+    Scenario scenario = new Scenario(1, 0);
+    JsonFragment large = json -> json.writeString("x".repeat(2 << 20));
+    QueryReply reply = QueryReply.newBuilder().setJson(JsonFragment.renderFragment(large)).build();
+    long usedBytes = MemoryPool.SHARED.getUsedBytes();
+    try (MemoryReservation others = new MemoryReservation(MemoryPool.SHARED)) {
+      others.addBytes(MemoryPool.SHARED.getBulkLimit());
+      assertThatThrownBy(() -> JsonFragment.renderFragment(large)).hasMessageContaining("retry later");
+      assertThatThrownBy(() -> responseWriter.writeResponse(createCall(FULL, true), reply, NameTable.EMPTY).join())
+          .hasMessageContaining("retry later");
+      assertThat(scenario.writeBody(FULL, true)).isNotEmpty();
+    }
+    assertThat(responseWriter.writeResponse(createCall(FULL, true), reply, NameTable.EMPTY).join().gzipped()).isTrue();
+    assertThat(MemoryPool.SHARED.getUsedBytes()).isLessThanOrEqualTo(usedBytes);
   }
 
   @Test

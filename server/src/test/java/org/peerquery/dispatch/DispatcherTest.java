@@ -485,7 +485,7 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("the results from one relay to one coordinator are one ordered stream")
+  @Tag("exclusive")
   void largeResultOnASlowLinkDelaysNoOtherQuery() throws Exception {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1);
         SlowLink link = new SlowLink(network.getPeer(1).getPort())) {

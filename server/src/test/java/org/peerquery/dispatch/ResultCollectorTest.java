@@ -1,5 +1,9 @@
 package org.peerquery.dispatch;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -72,6 +76,51 @@ class ResultCollectorTest {
         .containsExactly(SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR), RESULT);
   }
 
+  @Test
+  void resultsFromRecordsAreChargedByTheBytesOfTheirTexts() {
+    SubqueryResult wide =
+        new SubqueryResult(List.of(new Row(new Object[] {"x".repeat(10_000) + "–"})), false, null);
+    ResultCollector collector = new ResultCollector(3, budget);
+    assertThat(collector.tryReserveRows(0, RESULT)).isNull();
+    assertThat(budget.getUsedBytes()).isBetween(10_000L, 11_000L);
+    assertThat(collector.tryReserveRows(1, wide)).isNull();
+    assertThat(budget.getUsedBytes()).isBetween(30_000L, 31_000L);
+    assertThat(collector.tryReserveRows(2, wide)).isEqualTo(UnreachedReason.ROW_LIMIT);
+  }
+
+  /** Random queries dispatch, and end at any time. The oracle counts the characters that they hold. */
+  @Test
+  void deliveredRowsStayChargedUntilTheirQueryEnds() {
+    Random random = new Random(1);
+    Map<MemoryReservation, Long> heldBytes = new LinkedHashMap<>();
+    long peakBytes = 0;
+    for (int step = 0; step < 500; step++) {
+      if (heldBytes.size() < 4) {
+        heldBytes.put(new MemoryReservation(budget), 0L);
+      }
+      MemoryReservation query = List.copyOf(heldBytes.keySet()).get(random.nextInt(heldBytes.size()));
+      List<SubqueryResult> results = Stream.generate(() -> (random.nextBoolean() ? "–" : "x").repeat(random.nextInt(100, 4_000)))
+          .limit(random.nextInt(1, 5))
+          .map(text -> new SubqueryResult(List.of(new Row(new Object[] {text})), false, null)).toList();
+      for (SubqueryResult result : collectResults(new ResultCollector(results.size(), budget, query), results.stream().map(Results::encodeResult).toList())) {
+        for (Row row : result.rows()) {
+          String text = String.valueOf(row.get(0));
+          heldBytes.merge(query, text.length() * (text.startsWith("x") ? 1L : 2L), Long::sum);
+        }
+      }
+      long totalBytes = heldBytes.values().stream().mapToLong(Long::longValue).sum();
+      assertThat(budget.getUsedBytes()).isBetween(totalBytes, (long) CAPACITY_BYTES);
+      peakBytes = Math.max(peakBytes, totalBytes);
+      if (random.nextInt(6) == 0) {
+        query.close();
+        heldBytes.remove(query);
+      }
+    }
+    heldBytes.keySet().forEach(MemoryReservation::close);
+    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(peakBytes).isGreaterThan(CAPACITY_BYTES / 2);
+  }
+
   private static void addResult(ResultCollector collector, int index, byte[] encodedResult) {
     SubqueryResult result = collector.decodeResult(index, encodedResult);
     if (result != null) {
@@ -80,7 +129,10 @@ class ResultCollectorTest {
   }
 
   private List<SubqueryResult> collectResults(List<byte[]> results) {
-    ResultCollector collector = new ResultCollector(results.size(), budget);
+    return collectResults(new ResultCollector(results.size(), budget), results);
+  }
+
+  private List<SubqueryResult> collectResults(ResultCollector collector, List<byte[]> results) {
     return collector
         .collectResults(
             eventLoops.next(),

@@ -1,5 +1,7 @@
 package org.peerquery.coordinate.admission;
 
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -156,6 +158,7 @@ public final class AdmissionController {
     private final Deadline deadline;
     private final long maxWaitMillis;
     private final ClientShares.Share share;
+    private final MemoryReservation answerRows = new MemoryReservation(MemoryPool.SHARED);
 
     /** When the query last began to wait for its permits, or got them. */
     private long changeNanos = System.nanoTime();
@@ -304,8 +307,18 @@ public final class AdmissionController {
       }
     }
 
+    /** A trace has many answers, of which it keeps the first. */
+    @Override
+    public void retainRows(long byteCount) {
+      if (answerRows.getHeldBytes() == 0) {
+        // Writing the answer then fits an idle pool.
+        answerRows.addBytes(Math.min(byteCount, MemoryPool.SHARED.getBulkLimit() / 2));
+      }
+    }
+
     @Override
     public void close() {
+      answerRows.close();
       recordWait(waitNanos);
       probeLag();
       setShareHeld(true);

@@ -1,5 +1,7 @@
 package org.peerquery.server.http;
 
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -48,6 +50,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final long arrivalNanos;
     final long handshakeNanos;
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
+    final MemoryReservation responseMemory = new MemoryReservation(MemoryPool.SHARED);
 
     /** The wait for "100 Continue" is this peer's delay, and no part of the upload. */
     long uploadStartNanos;
@@ -282,6 +285,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return false;
     }
     exchange.responseByteCount = byteCount;
+    // Visitors have a small quota of their own, and must not take the memory of token holders.
+    if (exchange.client.access() != Access.PUBLIC) {
+      exchange.responseMemory.addBytes(byteCount);
+    }
     return true;
   }
 
@@ -312,6 +319,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void releaseExchange(Exchange exchange) {
     counters.activeRequests.decrementAndGet();
+    exchange.responseMemory.close();
     counters.bodyBytes.releaseAmount(exchange.client.id(), exchange.bodyByteCount);
     counters
         .getResponseQuota(exchange.client, exchange.responseByteCount)

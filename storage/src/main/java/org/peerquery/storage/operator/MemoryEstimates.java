@@ -9,10 +9,26 @@ public final class MemoryEstimates {
   private static final int VALUE_BYTES = 24;
   private static final int STRING_BYTES = 40;
 
+  /** The error for such a text is less than its overhead. */
+  private static final int MAX_UNSCANNED_LENGTH = 32;
+
   private MemoryEstimates() {}
 
   public static long estimateValueBytes(Object value) {
-    return value instanceof String text ? STRING_BYTES + (long) text.length() : VALUE_BYTES;
+    return value instanceof String text ? STRING_BYTES + estimateTextBytes(text) : VALUE_BYTES;
+  }
+
+  /** One character beyond Latin-1 makes a string take two bytes for each character. */
+  public static long estimateTextBytes(String text) {
+    int length = text.length();
+    if (length > MAX_UNSCANNED_LENGTH) {
+      for (int index = 0; index < length; index++) {
+        if (text.charAt(index) > 0xFF) {
+          return 2L * length;
+        }
+      }
+    }
+    return length;
   }
 
   /** Estimates a row in a hash set. */
