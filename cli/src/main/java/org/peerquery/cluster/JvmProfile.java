@@ -1,12 +1,12 @@
 package org.peerquery.cluster;
 
-import org.peerquery.model.MemoryBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.HeapTrimmer;
 import org.peerquery.transport.Member;

@@ -1,13 +1,13 @@
 package org.peerquery.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.peerquery.model.MemoryBudget;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.model.MemoryBudget;
 
 final class JvmProfileTest {
   @Test
@@ -47,7 +47,9 @@ final class JvmProfileTest {
     assertThat(options).contains(heapOption).doesNotContain("");
     boolean isStandIn = options.contains("-D" + MemoryBudget.STAND_IN_PROPERTY + "=true");
     long heapBytes = heapMebibytes << 20;
-    long receivedBytes = MemoryBudget.FAST_REPLIES.computeBytes(heapBytes) + MemoryBudget.SLOW_REPLIES.computeBytes(heapBytes);
+    long receivedBytes =
+        MemoryBudget.FAST_REPLIES.computeBytes(heapBytes)
+            + MemoryBudget.SLOW_REPLIES.computeBytes(heapBytes);
     assertThat(MemoryBudget.computeReservedBytes(heapBytes, isStandIn) + receivedBytes)
         .isLessThan(heapBytes * maxPercentage / 100);
   }

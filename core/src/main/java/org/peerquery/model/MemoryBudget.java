@@ -67,8 +67,8 @@ public enum MemoryBudget {
   private static final long MIN_QUERY_BYTES = 512 << 20;
 
   /**
-   * Set for a process that coordinates only as a stand-in. Its registry and its own data come first,
-   * so the caches and {@link #MIN_QUERY_BYTES} are halved.
+   * Set for a process that coordinates only as a stand-in. Its registry and its own data come
+   * first, so the caches and {@link #MIN_QUERY_BYTES} are halved.
    */
   public static final String STAND_IN_PROPERTY = "peerquery.standIn";
 

@@ -1,10 +1,10 @@
 package org.peerquery.record;
 
-import java.util.WeakHashMap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.proto.SummaryProto;
@@ -23,7 +23,8 @@ public final class RecordColumns {
   private final FilterDefinition valueFilter;
   private final FilterDefinition wordPairFilter;
   private final FilterDefinition dateList;
-  private final Map<RecordColumns, FilterDefinition> datedFilters = Collections.synchronizedMap(new WeakHashMap<>(0));
+  private final Map<RecordColumns, FilterDefinition> datedFilters =
+      Collections.synchronizedMap(new WeakHashMap<>(0));
 
   /** The caller interns the result, so that instances can be compared by identity. */
   RecordColumns(JoinPath path, List<Integer> columns) {

@@ -1,14 +1,14 @@
 package org.peerquery.record;
 
-import java.util.WeakHashMap;
-import java.lang.ref.WeakReference;
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.peerquery.model.Layout;
 import org.peerquery.wire.Messages;
 
@@ -40,6 +40,7 @@ public final class RecordSchema {
 
   /** Those without tests, which alone are part of shapes. */
   private final List<JoinPath> paths = new ArrayList<>();
+
   private final Map<Integer, BitSet> sharedShapes = new HashMap<>();
   private final LinkedHashMap<RequestKey, RecordQuery> queries =
       new LinkedHashMap<>(4, 0.75f, true);

@@ -1,6 +1,5 @@
 package org.peerquery.transport;
 
-import org.peerquery.model.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,9 @@ final class InboundConnection extends Connection {
   /** While all queues together hold less, a burst of responses may exceed one queue's bound. */
   private static final long MAX_BURST_BYTES = MemoryBudget.QUERIES.getBytes() / 4;
 
-  /** An unsent reply is dropped this long after its timeout, so that the sender's timer is first. */
+  /**
+   * An unsent reply is dropped this long after its timeout, so that the sender's timer is first.
+   */
   private static final long DISCARD_DELAY_MILLIS = 1_000;
 
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -324,7 +326,8 @@ final class InboundConnection extends Connection {
     return requests.handler();
   }
 
-  private void finishRequest(int requestId, Deadline senderDeadline, byte[] response, @Nullable Throwable error) {
+  private void finishRequest(
+      int requestId, Deadline senderDeadline, byte[] response, @Nullable Throwable error) {
     Deadline deadline = runningRequests.remove(requestId);
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (cause instanceof PeerQueryException codedError) {
@@ -363,14 +366,16 @@ final class InboundConnection extends Connection {
     writeFrame(frame);
     long lane = frame.getLane();
     if (frame.payload().length > Frame.FRAGMENT_BYTES && isLaneQueued(lane)) {
-      var _ = context.scheduleTask(() -> discardReplies(lane), timeoutMillis + DISCARD_DELAY_MILLIS);
+      var _ =
+          context.scheduleTask(() -> discardReplies(lane), timeoutMillis + DISCARD_DELAY_MILLIS);
     }
   }
 
   private void discardReplies(long lane) {
     if (isLaneQueued(lane)) {
       Member member = context.addressBook().findMember(sender);
-      discardLane(lane, isMember && member != null && member.releaseNumber() >= Frame.ABORT_RELEASE);
+      discardLane(
+          lane, isMember && member != null && member.releaseNumber() >= Frame.ABORT_RELEASE);
     }
   }
 

@@ -9,8 +9,8 @@ public interface MessageStream {
   void sendData(byte[] payload);
 
   /**
-   * Queues a large reply, which the stream's other messages may overtake. Its unsent part is dropped
-   * once {@code timeoutMillis} have passed, or by {@link #discardReplies}.
+   * Queues a large reply, which the stream's other messages may overtake. Its unsent part is
+   * dropped once {@code timeoutMillis} have passed, or by {@link #discardReplies}.
    *
    * @param replyId is not 0
    */

@@ -1,12 +1,12 @@
 package org.peerquery.transport;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +91,9 @@ final class SendQueue {
             .findFirst()
             .orElseThrow();
     boolean isStarted = readyEntries.remove(first.sequenceNumber) == null;
-    for (Entry entry = isStarted ? first.nextInLane : first; entry != null; entry = entry.nextInLane) {
+    for (Entry entry = isStarted ? first.nextInLane : first;
+        entry != null;
+        entry = entry.nextInLane) {
       queuedBytes -= entry.frame.getSize();
       addHeldBytes(-entry.payloadLength);
     }

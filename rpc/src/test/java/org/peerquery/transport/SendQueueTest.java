@@ -1,16 +1,16 @@
 package org.peerquery.transport;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.peerquery.model.ErrorCode;
@@ -48,7 +48,11 @@ class SendQueueTest implements FrameReader.Listener {
     Set<Long> discardedLanes = new HashSet<>();
     for (int index = 0; index < 600; index++) {
       // Odd lanes are those of responses. Each takes frames until it is discarded.
-      Frame frame = createFrame(2 * (index / 4 + random.nextInt(4)) + 1, random.nextInt(1 << random.nextInt(12, 21)), random.nextBoolean());
+      Frame frame =
+          createFrame(
+              2 * (index / 4 + random.nextInt(4)) + 1,
+              random.nextInt(1 << random.nextInt(12, 21)),
+              random.nextBoolean());
       if (!discardedLanes.contains(frame.getLane())) {
         sent.add(frame);
         queue.addFrame(frame, random.nextBoolean());
@@ -66,7 +70,9 @@ class SendQueueTest implements FrameReader.Listener {
         .forEach(
             (lane, hashes) -> {
               List<Integer> arrived = receivedLanes.getOrDefault(lane, List.of());
-              assertThat(arrived).isEqualTo(discardedLanes.contains(lane) ? hashes.subList(0, arrived.size()) : hashes);
+              assertThat(arrived)
+                  .isEqualTo(
+                      discardedLanes.contains(lane) ? hashes.subList(0, arrived.size()) : hashes);
             });
     assertThat(queue.getQueuedBytes()).isZero();
     assertThat(SendQueue.getTotalBytes()).isLessThanOrEqualTo(totalBytes);

@@ -1,7 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.dispatch.MemoryPool;
-import org.peerquery.dispatch.MemoryReservation;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.admission.AdmissionController;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.execute.PhaseTimer;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;

@@ -1,18 +1,18 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.dispatch.MemoryPool;
-import org.peerquery.dispatch.MemoryReservation;
-import java.util.ArrayList;
-import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;

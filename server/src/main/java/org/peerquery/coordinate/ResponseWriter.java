@@ -1,12 +1,10 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.dispatch.MemoryPool;
-import org.peerquery.dispatch.MemoryReservation;
-import java.util.concurrent.RejectedExecutionException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -14,6 +12,8 @@ import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.coordinate.coverage.CoverageReference;
 import org.peerquery.coordinate.coverage.CoverageWriter;
 import org.peerquery.coordinate.coverage.NameTable;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.model.PeerQueryException;

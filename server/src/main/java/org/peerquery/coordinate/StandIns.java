@@ -1,9 +1,9 @@
 package org.peerquery.coordinate;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -53,6 +53,8 @@ final class StandIns {
 
   /** Returns how many voters the load of standing in may end without costing their majority. */
   private static long countSpareVoters(AddressBook addressBook) {
-    return (addressBook.listMembers().stream().filter(member -> member.hasRole(Role.VOTER)).count() - 1) / 2;
+    return (addressBook.listMembers().stream().filter(member -> member.hasRole(Role.VOTER)).count()
+            - 1)
+        / 2;
   }
 }

@@ -79,8 +79,8 @@ abstract class CallSession implements MessageStream.Listener {
   }
 
   /**
-   * Sends a large reply alone, so that it delays no other, and is dropped when the call is cancelled
-   * or {@code timeoutMillis} have passed. Adds a small one to the next batch.
+   * Sends a large reply alone, so that it delays no other, and is dropped when the call is
+   * cancelled or {@code timeoutMillis} have passed. Adds a small one to the next batch.
    */
   final void addResults(long callId, DispatchProto.Reply.Builder builder, long timeoutMillis) {
     DispatchProto.Reply reply = builder.setCallId(callId).build();
@@ -122,7 +122,8 @@ abstract class CallSession implements MessageStream.Listener {
 
   /** Returns {@code result}, or a failure if this or other callers do not read fast enough. */
   final byte[] limitResult(byte[] result) {
-    return result.length <= SMALL_RESULT_BYTES || (isWritable() && MemoryPool.SHARED.hasBulkSpace(result.length))
+    return result.length <= SMALL_RESULT_BYTES
+            || (isWritable() && MemoryPool.SHARED.hasBulkSpace(result.length))
         ? result
         : Results.encodeFailure(UnreachedReason.OVERLOADED);
   }

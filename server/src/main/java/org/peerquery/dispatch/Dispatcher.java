@@ -1,10 +1,10 @@
 package org.peerquery.dispatch;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;

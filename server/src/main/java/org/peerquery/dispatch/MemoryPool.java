@@ -1,15 +1,15 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.transport.NettyTransport;
-import java.util.function.LongSupplier;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.peerquery.model.MemoryBudget;
+import org.peerquery.transport.NettyTransport;
 
 /** A bound on the heap that its users hold together. Thread-safe. */
 public final class MemoryPool {
   /**
-   * Holds the large requests, rows and replies of all queries in this process. Unsent messages count
-   * too, so a slow receiver stops the work for further ones.
+   * Holds the large requests, rows and replies of all queries in this process. Unsent messages
+   * count too, so a slow receiver stops the work for further ones.
    */
   public static final MemoryPool SHARED =
       new MemoryPool(MemoryBudget.QUERIES.getBytes(), NettyTransport::getUnsentBytes);
@@ -57,8 +57,8 @@ public final class MemoryPool {
   }
 
   /**
-   * Reserves for a query that then holds {@code queryBytes}. The more it holds, the more of the pool
-   * it may fill, so that some of many competing queries finish instead of none.
+   * Reserves for a query that then holds {@code queryBytes}. The more it holds, the more of the
+   * pool it may fill, so that some of many competing queries finish instead of none.
    */
   boolean tryReserveForQuery(long byteCount, long queryBytes) {
     return queryBytes <= MAX_SMALL_BYTES

@@ -127,7 +127,10 @@ final class RelaySession extends CallSession {
     }
 
     private void sendReply() {
-      addResults(callId, DispatchProto.Reply.newBuilder().setGroup(reply.toProto()), header.deadline().getRemainingMillis());
+      addResults(
+          callId,
+          DispatchProto.Reply.newBuilder().setGroup(reply.toProto()),
+          header.deadline().getRemainingMillis());
       reply = new GroupReply();
       replyScheduler.requestFlush(flushTask);
     }

@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.storage.operator.MemoryEstimates;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.operator.MemoryEstimates;
 
 /**
  * Gathers the results of one dispatch until all have arrived, the deadline ends, or they exceed the
@@ -179,7 +179,8 @@ final class ResultCollector {
     long byteCount = estimateOverhead(rows);
     for (Row row : rows) {
       for (int column = 0; column < row.size(); column++) {
-        byteCount += row.get(column) instanceof String text ? MemoryEstimates.estimateTextBytes(text) : 0;
+        byteCount +=
+            row.get(column) instanceof String text ? MemoryEstimates.estimateTextBytes(text) : 0;
       }
     }
     return byteCount;
@@ -203,8 +204,10 @@ final class ResultCollector {
     if (isFinished || byteCount == 0) {
       return null;
     }
-    long queryBytes = reservedBytes + byteCount + (queryMemory == null ? 0 : queryMemory.getHeldBytes());
-    if (reservedBytes + byteCount > budget.getDispatchLimit() || queryBytes > budget.getBulkLimit()) {
+    long queryBytes =
+        reservedBytes + byteCount + (queryMemory == null ? 0 : queryMemory.getHeldBytes());
+    if (reservedBytes + byteCount > budget.getDispatchLimit()
+        || queryBytes > budget.getBulkLimit()) {
       return UnreachedReason.ROW_LIMIT;
     }
     if (!budget.tryReserveForQuery(byteCount, queryBytes)) {

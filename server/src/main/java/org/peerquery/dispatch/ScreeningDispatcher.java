@@ -114,7 +114,8 @@ record ScreeningDispatcher(
       Selection selection,
       Deadline deadline,
       ProgressListener listener) {
-    ResultCollector collector = new ResultCollector(subqueries.size(), MemoryPool.SHARED, listener.getMemory());
+    ResultCollector collector =
+        new ResultCollector(subqueries.size(), MemoryPool.SHARED, listener.getMemory());
     collector.setOverflowListener(index -> listener.handleOverflow(subqueries.get(index)));
     collector.setLastResultListener(index -> listener.handleLastResult(subqueries.get(index)));
     collector.setStragglerListener(listener::handleStragglers);

@@ -1,6 +1,5 @@
 package org.peerquery.execute;
 
-import org.peerquery.dispatch.MemoryReservation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;

@@ -1,12 +1,12 @@
 package org.peerquery.execute;
 
-import org.peerquery.storage.operator.MemoryEstimates;
-import org.peerquery.dispatch.MemoryReservation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.operator.MemoryEstimates;
 
 /** One query's share of the memory that concurrent queries have for rows. Not thread-safe. */
 final class MemoryAccount implements AutoCloseable {
@@ -54,7 +54,11 @@ final class MemoryAccount implements AutoCloseable {
     long cellBytes = 0;
     for (Row row : rows) {
       for (int column = 0; column < row.size(); column++) {
-        cellBytes += CELL_BYTES + (row.get(column) instanceof String text ? MemoryEstimates.estimateTextBytes(text) : 0);
+        cellBytes +=
+            CELL_BYTES
+                + (row.get(column) instanceof String text
+                    ? MemoryEstimates.estimateTextBytes(text)
+                    : 0);
       }
     }
     // The rows of an earlier attempt were not delivered to this account.

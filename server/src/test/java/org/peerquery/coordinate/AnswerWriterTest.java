@@ -1,7 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.dispatch.MemoryReservation;
-import org.peerquery.dispatch.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.coordinate.coverage.CoverageForm.COMPACT;
@@ -37,6 +35,8 @@ import org.peerquery.coordinate.coverage.CoverageForm;
 import org.peerquery.coordinate.coverage.CoverageReference;
 import org.peerquery.coordinate.coverage.CoverageStore;
 import org.peerquery.coordinate.coverage.NameTable;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.Coverage;
 import org.peerquery.execute.RootUse;
@@ -216,12 +216,22 @@ final class AnswerWriterTest {
     long usedBytes = MemoryPool.SHARED.getUsedBytes();
     try (MemoryReservation others = new MemoryReservation(MemoryPool.SHARED)) {
       others.addBytes(MemoryPool.SHARED.getBulkLimit());
-      assertThatThrownBy(() -> JsonFragment.renderFragment(large)).hasMessageContaining("retry later");
-      assertThatThrownBy(() -> responseWriter.writeResponse(createCall(FULL, true), reply, NameTable.EMPTY).join())
+      assertThatThrownBy(() -> JsonFragment.renderFragment(large))
+          .hasMessageContaining("retry later");
+      assertThatThrownBy(
+              () ->
+                  responseWriter
+                      .writeResponse(createCall(FULL, true), reply, NameTable.EMPTY)
+                      .join())
           .hasMessageContaining("retry later");
       assertThat(scenario.writeBody(FULL, true)).isNotEmpty();
     }
-    assertThat(responseWriter.writeResponse(createCall(FULL, true), reply, NameTable.EMPTY).join().gzipped()).isTrue();
+    assertThat(
+            responseWriter
+                .writeResponse(createCall(FULL, true), reply, NameTable.EMPTY)
+                .join()
+                .gzipped())
+        .isTrue();
     assertThat(MemoryPool.SHARED.getUsedBytes()).isLessThanOrEqualTo(usedBytes);
   }
 

@@ -1,16 +1,16 @@
 package org.peerquery.dispatch;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.SubqueryResult;
@@ -88,7 +88,9 @@ class ResultCollectorTest {
     assertThat(collector.tryReserveRows(2, wide)).isEqualTo(UnreachedReason.ROW_LIMIT);
   }
 
-  /** Random queries dispatch, and end at any time. The oracle counts the characters that they hold. */
+  /**
+   * Random queries dispatch, and end at any time. The oracle counts the characters that they hold.
+   */
   @Test
   void deliveredRowsStayChargedUntilTheirQueryEnds() {
     Random random = new Random(1);
@@ -98,11 +100,18 @@ class ResultCollectorTest {
       if (heldBytes.size() < 4) {
         heldBytes.put(new MemoryReservation(budget), 0L);
       }
-      MemoryReservation query = List.copyOf(heldBytes.keySet()).get(random.nextInt(heldBytes.size()));
-      List<SubqueryResult> results = Stream.generate(() -> (random.nextBoolean() ? "–" : "x").repeat(random.nextInt(100, 4_000)))
-          .limit(random.nextInt(1, 5))
-          .map(text -> new SubqueryResult(List.of(new Row(new Object[] {text})), false, null)).toList();
-      for (SubqueryResult result : collectResults(new ResultCollector(results.size(), budget, query), results.stream().map(Results::encodeResult).toList())) {
+      MemoryReservation query =
+          List.copyOf(heldBytes.keySet()).get(random.nextInt(heldBytes.size()));
+      List<SubqueryResult> results =
+          Stream.generate(
+                  () -> (random.nextBoolean() ? "–" : "x").repeat(random.nextInt(100, 4_000)))
+              .limit(random.nextInt(1, 5))
+              .map(text -> new SubqueryResult(List.of(new Row(new Object[] {text})), false, null))
+              .toList();
+      for (SubqueryResult result :
+          collectResults(
+              new ResultCollector(results.size(), budget, query),
+              results.stream().map(Results::encodeResult).toList())) {
         for (Row row : result.rows()) {
           String text = String.valueOf(row.get(0));
           heldBytes.merge(query, text.length() * (text.startsWith("x") ? 1L : 2L), Long::sum);

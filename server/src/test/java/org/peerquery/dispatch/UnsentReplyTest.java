@@ -85,7 +85,7 @@ final class UnsentReplyTest {
 
     deadline.cancel();
     // This result is too large to overtake the cancelled one.
-    int rowCount = RESULT_BYTES / 3 >> 10;
+    int rowCount = (RESULT_BYTES / 3) >> 10;
     assertThat(
             requestRows(dispatcher, rowCount, Deadline.afterMillis(120_000))
                 .join()

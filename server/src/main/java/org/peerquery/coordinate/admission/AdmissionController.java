@@ -1,7 +1,5 @@
 package org.peerquery.coordinate.admission;
 
-import org.peerquery.dispatch.MemoryPool;
-import org.peerquery.dispatch.MemoryReservation;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -13,6 +11,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleToIntFunction;
 import java.util.function.Supplier;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.execute.ExecutionPermit;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;

@@ -1,7 +1,5 @@
 package org.peerquery.server.http;
 
-import org.peerquery.dispatch.MemoryPool;
-import org.peerquery.dispatch.MemoryReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -23,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.admission.ClientQuota;
+import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.MemoryReservation;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.transport.EventLoopStalls;

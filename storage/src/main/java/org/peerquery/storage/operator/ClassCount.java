@@ -1,7 +1,6 @@
 package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -117,19 +116,22 @@ final class ClassCount {
       int[] batch =
           Arrays.copyOfRange(
               classes, start, Math.min(classes.length, start + RowIdProbes.ROWS_PER_PROBE));
-      List<Row> rows = new ArrayList<>();
       Map<Object, Integer> weights = new HashMap<>();
+      collector.setRecordWeights(id -> Objects.requireNonNull(weights.get(id)));
       Probe probe = RowIdProbes.createProbe(Arrays.stream(batch).map(each -> firstRowIds[each]));
       try (RowStream stream = anchorRows.openRows(List.of(probe).iterator())) {
-        for (Row row = stream.readRow(); row != null; row = stream.readRow()) {
-          binding.clearVariables();
-          binding.bindVariable(anchor.getVariable(recordColumn), row.get(recordColumn));
-          weights.put(binding.evaluateExpression(record), rowCounts[batch[rows.size()]]);
-          rows.add(row);
+        int rowIndex = 0;
+        for (List<Row> rows = stream.readBatch(batch.length);
+            !rows.isEmpty();
+            rows = stream.readBatch(batch.length)) {
+          for (Row row : rows) {
+            binding.clearVariables();
+            binding.bindVariable(anchor.getVariable(recordColumn), row.get(recordColumn));
+            weights.put(binding.evaluateExpression(record), rowCounts[batch[rowIndex++]]);
+          }
+          anchorRows.evaluateGoals(rows);
         }
       }
-      collector.setRecordWeights(id -> Objects.requireNonNull(weights.get(id)));
-      anchorRows.evaluateGoals(rows);
     }
   }
 }

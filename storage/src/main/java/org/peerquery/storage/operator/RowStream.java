@@ -16,6 +16,7 @@ import org.peerquery.storage.connector.Probe;
  */
 final class RowStream implements AutoCloseable {
   static final int READ_AHEAD_BYTES = 64 << 10;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   interface RowLimit {
     boolean allowsRowCount(long rowCount) throws SQLException;
@@ -106,6 +107,23 @@ final class RowStream implements AutoCloseable {
 
   @Nullable Row readRow() throws SQLException {
     return bufferIndex < bufferedRows.size() ? bufferedRows.get(bufferIndex++) : fetchRow();
+  }
+
+  /**
+   * Reads up to {@code maxCount} rows, and stops after the one with which they reach {@link
+   * #MAX_BATCH_BYTES}. Returns none at the end.
+   */
+  List<Row> readBatch(int maxCount) throws SQLException {
+    List<Row> batch = new ArrayList<>();
+    for (long bytes = 0; batch.size() < maxCount && bytes < MAX_BATCH_BYTES; ) {
+      Row row = readRow();
+      if (row == null) {
+        break;
+      }
+      batch.add(row);
+      bytes += MemoryEstimates.estimateBytes(row);
+    }
+    return batch;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -147,16 +146,12 @@ final class SortedPage implements Iterator<Probe> {
 
   /** One stream numbers all equal rows without a key. */
   private void evaluateCandidates() throws SQLException {
-    List<Row> batch = new ArrayList<>();
     try (RowStream rows = anchorRows.openRows(this)) {
-      for (Row row = rows.readRow(); row != null; row = rows.readRow()) {
-        batch.add(row);
-        if (batch.size() == ROWS_PER_PROBE) {
-          anchorRows.evaluateGoals(batch);
-          batch = new ArrayList<>();
-        }
+      for (List<Row> batch = rows.readBatch(ROWS_PER_PROBE);
+          !batch.isEmpty();
+          batch = rows.readBatch(ROWS_PER_PROBE)) {
+        anchorRows.evaluateGoals(batch);
       }
     }
-    anchorRows.evaluateGoals(batch);
   }
 }

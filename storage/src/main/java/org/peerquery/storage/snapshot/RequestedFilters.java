@@ -41,7 +41,10 @@ final class RequestedFilters {
   private final Executor executor;
   private final Set<FilterDefinition> requested = new HashSet<>();
   private final Set<FutureTask<?>> builds = new HashSet<>();
+
+  /** Lacks the filters that the file stores, which {@link StoredSummaries} holds. */
   private volatile DataSummary summary;
+
   private boolean isClosed;
 
   /** {@code executor} must run one task at a time, in order. */
@@ -54,15 +57,27 @@ final class RequestedFilters {
     this.file = file;
     this.layout = layout;
     this.metadata = metadata;
-    this.summary = summary;
+    this.summary = summary.withoutColumnFilters();
     this.executor = executor;
+    StoredSummaries.putSummary(this, summary);
   }
 
   DataSummary getSummary() {
     if (!summary.listDamagedFilters().isEmpty()) {
       dropDamagedFilters();
     }
-    return summary;
+    DataSummary stored = StoredSummaries.findSummary(this);
+    if (stored == null) {
+      try (StoreConnection connection = StoreConnection.openVerified(file)) {
+        stored = connection.readSummary();
+        StoredSummaries.putSummary(this, stored);
+      } catch (SQLException | PeerQueryException e) {
+        LoggerFactory.getLogger(RequestedFilters.class)
+            .debug("The summary of {} is not read", file, e);
+        return summary;
+      }
+    }
+    return summary.withFiltersOf(stored);
   }
 
   /** The next request of such a filter builds it again. */
@@ -97,6 +112,7 @@ final class RequestedFilters {
   synchronized void cancelBuilds() {
     isClosed = true;
     builds.forEach(build -> build.cancel(true));
+    StoredSummaries.removeSummary(this);
   }
 
   private synchronized void setBuilding(FutureTask<?> build, boolean isBuilding) {
@@ -120,7 +136,7 @@ final class RequestedFilters {
 
   private void addFilter(FilterDefinition definition) {
     if (definition.kind() == FilterDefinition.Kind.DATED_VALUES
-        && !summary.hasFilter(definition.omitValues())) {
+        && !getSummary().hasFilter(definition.omitValues())) {
       return;
     }
     LongSummaryStatistics rowCounts =

@@ -43,8 +43,8 @@ final class TableLoader {
   private final StoredRows rows;
   private final List<Integer> textColumns;
   private final byte[][] columnTags;
-  private final RecordBuilder record = new RecordBuilder();
-  private final WordDocument document = new WordDocument();
+  private RecordBuilder record = new RecordBuilder();
+  private WordDocument document = new WordDocument();
   private final TableDigest digest =
       new TableDigest(SnapshotProto.SnapshotMetadata.Table.getDefaultInstance());
   private final BitSet longColumns = new BitSet();
@@ -94,6 +94,13 @@ final class TableLoader {
       createIndex(connection, column);
     }
     Arrays.fill(excessLengths, 0);
+    releaseBuffers();
+  }
+
+  /** They have the size of the longest row, and the loaders of all tables exist together. */
+  private void releaseBuffers() {
+    record = new RecordBuilder();
+    document = new WordDocument();
   }
 
   /** {@code rootPageNumbers} has those of the file's B-trees, by name. */
@@ -144,6 +151,7 @@ final class TableLoader {
       hasKey = writeIndex(trees, column, postings, hasKey);
       workListener.accept(rowCount);
     }
+    releaseBuffers();
   }
 
   SnapshotProto.SnapshotMetadata.Table finishTables(StoreConnection connection)

@@ -200,7 +200,14 @@ public final class DataSummary {
     return header.fingerprint;
   }
 
-  DataSummary withFiltersOf(DataSummary other) {
+  /** Keeps the requested filters. A summary without a column's filter excludes less. */
+  public DataSummary withoutColumnFilters() {
+    return new DataSummary(
+        header, new long[0], new BloomFilter[0], requested, missingFilterListener);
+  }
+
+  /** Takes all but the requested filters from {@code other}, which must be of the same state. */
+  public DataSummary withFiltersOf(DataSummary other) {
     return new DataSummary(header, other.keys, other.filters, requested, missingFilterListener);
   }
 
