@@ -747,6 +747,10 @@ components:
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}}}
         mappings: {$ref: "#/components/schemas/MappingLinks"}
+        members_without_layout:
+          description: Members that have joined and have not saved a layout yet. `peers` omits them.
+          type: array
+          items: {type: object, required: [name], properties: {name: {type: string}}}
         departed_peers:
           description: Former members whose layouts and mappings remain as links. `peers` omits them.
           type: array

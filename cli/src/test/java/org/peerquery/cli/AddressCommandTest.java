@@ -126,7 +126,6 @@ class AddressCommandTest {
   }
 
   @Test
-  @ExpectedToFail("the coverage lists the peers of the graph, which have saved a layout")
   void answerListsAMemberThatHasJoinedAndNotStarted() throws IOException {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
     assertThat(network.queryTitles("bonn", 1800).toString()).contains("gotha");
@@ -135,7 +134,7 @@ class AddressCommandTest {
   @Test
   void answerListsThePeersOfItsVersionBeforeAndAfterAFirstStart() throws IOException {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
-    assertAnswerListsPeers("bonn");
+    assertAnswerListsPeers("bonn", "gotha");
     network.startPeer("gotha");
     network.waitUntilReady("gotha");
     assertAnswerListsPeers("bonn", "gotha");
@@ -150,7 +149,9 @@ class AddressCommandTest {
     }
     assertThat(listedPeers).containsExactlyInAnyOrder(expectedPeers);
     JsonNode listing = network.readNetwork("bonn", answer.path("version").asLong());
-    assertThat(listing.path("peers").findValuesAsText("name")).containsExactly(expectedPeers);
+    List<String> members = new ArrayList<>(listing.path("peers").findValuesAsText("name"));
+    members.addAll(listing.path("members_without_layout").findValuesAsText("name"));
+    assertThat(members).containsExactly(expectedPeers);
   }
 
   @Test

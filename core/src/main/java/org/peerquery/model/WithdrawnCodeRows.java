@@ -217,7 +217,8 @@ public final class WithdrawnCodeRows {
         earlier.mappings(),
         brokenMappings,
         earlier.preUpgradeMappings(),
-        earlier.departedPeers());
+        earlier.departedPeers(),
+        earlier.membersWithoutLayout());
   }
 
   private static BrokenMapping createBrokenMapping(

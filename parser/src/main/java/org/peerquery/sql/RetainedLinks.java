@@ -120,7 +120,8 @@ public final class RetainedLinks {
               mappings,
               brokenMappings,
               graph.preUpgradeMappings(),
-              peersWithoutRows),
+              peersWithoutRows,
+              graph.membersWithoutLayout()),
           graph);
     }
 

@@ -76,12 +76,11 @@ final class ExclusionFinder {
   private static List<Exclusion> findExclusions(
       CompiledGraph graph, int askerIndex, Collection<GoalPlan> plans, List<Stop> stops) {
     ExclusionFinder finder = new ExclusionFinder(graph, plans);
-    if (finder.involvedPeers.cardinality() == graph.getPeerCount()) {
-      return List.of();
-    }
-    finder.blameStops(stops);
-    if (finder.hasUnexplainedPeer()) {
-      finder.blameConditions(askerIndex);
+    if (finder.involvedPeers.cardinality() < graph.getPeerCount()) {
+      finder.blameStops(stops);
+      if (finder.hasUnexplainedPeer()) {
+        finder.blameConditions(askerIndex);
+      }
     }
     return finder.groupPeers();
   }
@@ -180,6 +179,9 @@ final class ExclusionFinder {
                     peersByExclusion.computeIfAbsent(cause.explainCause(), _ -> new ArrayList<>()))
             .add(peer);
       }
+    }
+    for (String member : graph.getGraph().membersWithoutLayout()) {
+      peersByExclusion.computeIfAbsent(NO_PATH.explainCause(), _ -> new ArrayList<>()).add(member);
     }
     List<Exclusion> exclusions = new ArrayList<>();
     peersByExclusion.forEach(

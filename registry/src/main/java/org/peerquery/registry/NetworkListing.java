@@ -11,6 +11,7 @@ import org.peerquery.model.PeerQueryException;
  * @param departedPeers former members whose layouts remain as links, which {@code peers} omits
  * @param suspendedMappings those that {@code mappings} omits
  * @param deletedMappings the deleted mappings between these peers whose history is retained
+ * @param membersWithoutLayout those that have joined, which {@code peers} omits until they have one
  */
 public record NetworkListing(
     long version,
@@ -18,7 +19,8 @@ public record NetworkListing(
     List<MappingLink> mappings,
     List<String> departedPeers,
     List<MappingLink> suspendedMappings,
-    List<MappingLink> deletedMappings) {
+    List<MappingLink> deletedMappings,
+    List<String> membersWithoutLayout) {
   private static final int MAX_CUT_NAME_COUNT = 8_192;
 
   public NetworkListing {
@@ -27,10 +29,11 @@ public record NetworkListing(
     departedPeers = List.copyOf(departedPeers);
     suspendedMappings = List.copyOf(suspendedMappings);
     deletedMappings = List.copyOf(deletedMappings);
+    membersWithoutLayout = List.copyOf(membersWithoutLayout);
   }
 
   public NetworkListing(long version, List<String> peers, List<MappingLink> mappings) {
-    this(version, peers, mappings, List.of(), List.of(), List.of());
+    this(version, peers, mappings, List.of(), List.of(), List.of(), List.of());
   }
 
   /** The two ends of a mapping. */

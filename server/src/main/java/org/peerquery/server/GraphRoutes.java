@@ -238,6 +238,11 @@ final class GraphRoutes {
               peer -> json.writeStringField("name", peer));
           writeLinks(json, "suspended_mappings", network.suspendedMappings());
           writeLinks(json, "deleted_mappings", network.deletedMappings());
+          writeObjects(
+              json,
+              "members_without_layout",
+              network.membersWithoutLayout(),
+              peer -> json.writeStringField("name", peer));
         });
   }
 

@@ -96,7 +96,12 @@ public final class Auditor {
         tablesByPeer = readLayouts(listing.path("peers").findValuesAsText("name"), version);
       }
       String snapshot =
-          Json.MAPPER.writeValueAsString(new GraphSnapshot(version, tablesByPeer, sqlByMapping));
+          Json.MAPPER.writeValueAsString(
+              new GraphSnapshot(
+                  version,
+                  tablesByPeer,
+                  sqlByMapping,
+                  listing.path("members_without_layout").findValuesAsText("name")));
       client.history.recordOperation(
           new Request.ReadVersion(version), () -> new Response(200, snapshot));
     }

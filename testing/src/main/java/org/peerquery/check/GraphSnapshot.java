@@ -1,10 +1,12 @@
 package org.peerquery.check;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.peerquery.model.BrokenMapping;
@@ -25,7 +27,15 @@ import org.peerquery.sql.MappingParser;
 record GraphSnapshot(
     long version,
     Map<String, Map<String, List<String>>> tablesByPeer,
-    Map<String, String> sqlByMapping) {
+    Map<String, String> sqlByMapping,
+    List<String> membersWithoutLayout) {
+  /** Returns the members that an answer of this version must list. */
+  Set<String> listMembers() {
+    Set<String> members = new HashSet<>(tablesByPeer.keySet());
+    members.addAll(membersWithoutLayout);
+    return members;
+  }
+
   /** Compiles this version. {@code parsedMappings} is a cache that versions share. */
   MappingGraph compileGraph(Map<List<?>, FittedMapping> parsedMappings) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();

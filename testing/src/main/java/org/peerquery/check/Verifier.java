@@ -268,8 +268,7 @@ public final class Verifier {
         violations.addAll(
             new AnswerVerifier(operation, ask, answer, graph)
                 .checkAnswer(
-                    letters,
-                    Objects.requireNonNull(snapshots.get(version)).tablesByPeer().keySet()));
+                    letters, Objects.requireNonNull(snapshots.get(version)).listMembers()));
         if (answer.path("covered").findValuesAsText("peer").stream()
             .anyMatch(
                 peer -> publishes.findWindow(peer, operation, dataVersion).publish() != null)) {

@@ -514,7 +514,8 @@ class VerifierTest {
 
   private void addGraph(long version, Map<String, String> mappings) throws IOException {
     GraphSnapshot snapshot =
-        new GraphSnapshot(version, Map.of("p00", TABLES, "p01", TABLES, "p03", TABLES), mappings);
+        new GraphSnapshot(
+            version, Map.of("p00", TABLES, "p01", TABLES, "p03", TABLES), mappings, List.of());
     operations.add(
         new Operation(
             "auditor",

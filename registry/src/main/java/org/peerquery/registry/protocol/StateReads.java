@@ -179,6 +179,7 @@ public final class StateReads {
         .addAllDepartedPeers(listing.departedPeers())
         .addAllSuspendedMappings(convertAll(listing.suspendedMappings(), StateReads::encodeLink))
         .addAllDeletedMappings(convertAll(listing.deletedMappings(), StateReads::encodeLink))
+        .addAllMembersWithoutLayout(listing.membersWithoutLayout())
         .build()
         .toByteArray();
   }
@@ -191,7 +192,8 @@ public final class StateReads {
         convertAll(listing.getMappingsList(), StateReads::decodeLink),
         listing.getDepartedPeersList(),
         convertAll(listing.getSuspendedMappingsList(), StateReads::decodeLink),
-        convertAll(listing.getDeletedMappingsList(), StateReads::decodeLink));
+        convertAll(listing.getDeletedMappingsList(), StateReads::decodeLink),
+        listing.getMembersWithoutLayoutList());
   }
 
   private static RegistryProto.Listing.MappingLink encodeLink(NetworkListing.MappingLink link) {

@@ -183,7 +183,13 @@ public final class GraphCompiler {
     Set<String> departedPeers = new HashSet<>(layouts.keySet());
     departedPeers.removeAll(members);
     return new MappingGraph(
-        version, layouts, mappings, brokenMappings, preUpgradeMappings, departedPeers);
+        version,
+        layouts,
+        mappings,
+        brokenMappings,
+        preUpgradeMappings,
+        departedPeers,
+        members.stream().filter(member -> !layouts.containsKey(member)).sorted().toList());
   }
 
   /**

@@ -334,7 +334,8 @@ public final class RegistryState {
         mappings,
         peers.stream().filter(peer -> !members.contains(peer)).toList(),
         suspended,
-        listDeletedMappings(atVersion, peers));
+        listDeletedMappings(atVersion, peers),
+        members.stream().filter(member -> !peers.contains(member)).sorted().toList());
   }
 
   /** Lists the mappings between {@code peers} that have stayed deleted since {@code atVersion}. */
