@@ -169,7 +169,7 @@ class QueryParserTest {
       SELECT title FROM letter GROUP BY title HAVING COUNT(*) > 1         ~ HAVING is not supported
       SELECT title FROM letter GROUP BY title WITH ROLLUP                 ~ line 1
       SELECT COUNT(*) FROM letter UNION SELECT year FROM letter           ~ cannot be combined with UNION
-      SELECT title FROM letter WHERE OVERLAPS(sent, 'June 1793')          ~ does not convert to period
+      SELECT title FROM letter WHERE OVERLAPS(sent, 'Easter 1793')        ~ does not convert to period
       SELECT title FROM letter WHERE OVERLAPS(price, '1793')              ~ needs a period, a text, a date or an integer year
       SELECT title FROM letter WHERE OVERLAPS('1793', sent)               ~ needs a literal or a parameter
       SELECT title FROM letter WHERE OVERLAPS(sent, PERIOD(1794, 1793))   ~ is after the second
