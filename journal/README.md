@@ -145,6 +145,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [Real machines](real-machines.md)
 - [Snapshots on real machines](snapshots-on-machines.md)
 - [The query engine on 200 small machines](engine-on-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Runs on the first generator](simple-benchmark.md)
 - [A generator that does not share the planner's habits](hard-generator.md)
 - [How the benchmark knows the right answers](benchmark-oracle.md)
