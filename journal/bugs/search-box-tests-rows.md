@@ -7,4 +7,4 @@
 - **Rejected.** One self-join for each word, which gives n^k plans. Counting a range for each of its years, since the groups of a query cannot then add up to the list.
 - **Test.** `SearchExclusionTest`, `SearchBoxTest`, and "words, exclusions, counts and downloads apply to whole records" in `search-box.test.js`.
 - **Script.** `search_box_misses_letter_of_two_persons.py`, `person_list_omits_name_without_forename.py`, `kind_count_omits_rows_with_default.py`, `search_box_condition_fails_person_list.py` and `search_box_misses_units.py` exit with 1 before the fix, and with 0 after it.
-- **Cost.** A search of several words, a phrase or an exclusion takes a second round, which also reads the postings of its frequent words. At a snapshot of 300,000 records on a busy machine, the median of five repeated row queries went from 240 to 259 ms for one word, from 116 to 258 ms with a frequent second word, and from 154 to 250 ms with an exclusion. At 2,000 records it was 19 to 24 ms before, and 23 to 31 ms after. A word in most of the 300,000 records with an exclusion was partial before, and is now partial without a row. The picker runs up to 16 further counts after the page is shown, and other entries that would need one show no number.
+- **Cost.** A search of several words, a phrase or an exclusion takes a second round, which also reads the postings of its frequent words. At a snapshot of 300,000 records on a busy machine, the median of five repeated row queries went from 240 to 259 ms for one word, from 116 to 258 ms with a frequent second word, and from 154 to 250 ms with an exclusion. At 2,000 records it was 19 to 24 ms before, and 23 to 31 ms after. On 24 members of `hard`, repeated searches with an exclusion or a second word took 170 to 940 ms instead of 50 to 320 ms, except at one asker, where 8 s and a partial answer became under 1 s. A word in most of the 300,000 records with an exclusion was partial before, and is now partial without a row. The picker runs up to 16 further counts after the page is shown, and other entries that would need one show no number.
