@@ -11,7 +11,7 @@
 - **Test.** `ResultCollectorTest.resultsFromRecordsAreChargedByTheBytesOfTheirTexts` and the seeded `deliveredRowsStayChargedUntilTheirQueryEnds`, `AnswerWriterTest.largeAnswersAreRefusedWhileOthersHoldTheMemoryAndSmallOnesAreNot`, `JvmProfileTest.sharesOfEachProfileLeaveRoomInItsHeap` and `StandInsTest`.
 - **Script.** `cached_long_rows_crash_coordinators.py`, `stand_in_voters_exhaust_heap.py` and `gzip_answers_crash_asking_peer.py` exit with 0.
 - **Cost.**
-  - Concurrent large answers get 429 or `overloaded` sooner. An ordinary peer compresses one answer of over 30 MB at a time.
+  - Concurrent large answers get 429 or `overloaded` sooner. Of 35 answers of 48 MB on eight connections, 7 were partial, where all 34 had been complete before. An ordinary peer compresses one answer of over 30 MB at a time.
   - A stand-in has half the caches, and a voter 256 MiB for queries instead of 410.
   - A network of over 64 members answers no query while all coordinators and the minority of voters that may stand in are down.
   - Long texts with a character beyond Latin-1 reach a member's memory limits at half the length.
