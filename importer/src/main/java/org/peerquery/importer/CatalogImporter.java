@@ -20,6 +20,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.importer.metadata.MetadataImporter;
@@ -55,6 +56,9 @@ public final class CatalogImporter {
 
   /** Starts a key for each file that had no record, or lacked its next page. */
   private static final String INCOMPLETE_FILE_PREFIX = "incomplete_file.";
+
+  /** Starts a key for each other XML file. */
+  private static final String COMPLETE_FILE_PREFIX = "complete_file.";
 
   /** Each pass settles the ids of at least one level of a hierarchy. */
   private static final int MAX_PASS_COUNT = 32;
@@ -184,7 +188,12 @@ public final class CatalogImporter {
         }
         Map<String, Long> rowCounts = metadata.finishTables(isLive);
         List<String> incompleteFiles = metadata.reportIncompleteFiles();
-        checkIncompleteFiles(incompleteFiles, rowCounts);
+        List<String> fileNames =
+            xmlFiles.stream().map(file -> String.valueOf(file.getFileName())).toList();
+        // What another release reads in the same bytes is no failed export.
+        if (!catalog.getState().getProperty(SOURCE_KEY, "").endsWith(" " + hash)) {
+          checkIncompleteFiles(incompleteFiles, fileNames, metadata);
+        }
         List<ImportedTable> tables =
             new SpreadsheetImporter(
                     source.options(),
@@ -204,7 +213,11 @@ public final class CatalogImporter {
         Properties state = catalog.getState();
         state.clear();
         state.setProperty(SOURCE_KEY, description);
-        incompleteFiles.forEach(file -> state.setProperty(INCOMPLETE_FILE_PREFIX + file, ""));
+        fileNames.forEach(file -> state.setProperty(COMPLETE_FILE_PREFIX + file, ""));
+        for (String file : incompleteFiles) {
+          state.remove(COMPLETE_FILE_PREFIX + file);
+          state.setProperty(INCOMPLETE_FILE_PREFIX + file, "");
+        }
         catalog.replaceCatalog(connection);
         return Optional.of(
             new ImportReport(tables, metadata.getTables(), rowCounts, notes.listNotes()));
@@ -217,14 +230,34 @@ public final class CatalogImporter {
   }
 
   /** A failed export must not withdraw the records that it lacks. */
-  private void checkIncompleteFiles(List<String> files, Map<String, Long> rowCounts) {
-    long lostCount = countLostRecords(rowCounts);
-    for (String file : files) {
-      if (lostCount > 0 && !catalog.getState().containsKey(INCOMPLETE_FILE_PREFIX + file)) {
+  private void checkIncompleteFiles(
+      List<String> incompleteFiles, List<String> allFiles, MetadataImporter metadata)
+      throws SQLException {
+    Set<String> keys = catalog.getState().stringPropertyNames();
+    Set<String> lastFiles =
+        keys.stream()
+            .filter(key -> key.startsWith(COMPLETE_FILE_PREFIX))
+            .map(key -> key.substring(COMPLETE_FILE_PREFIX.length()))
+            .collect(Collectors.toSet());
+    boolean hasAllLastFiles = !lastFiles.isEmpty() && Set.copyOf(allFiles).containsAll(lastFiles);
+    Set<String> pages = Set.copyOf(metadata.listFilesWithoutNextPage());
+    // A further file without records, such as an update of a quiet day, has replaced none.
+    Optional<String> suspect =
+        incompleteFiles.stream()
+            .filter(file -> !keys.contains(INCOMPLETE_FILE_PREFIX + file))
+            .filter(file -> !hasAllLastFiles || lastFiles.contains(file) || pages.contains(file))
+            .findFirst();
+    Set<RecordTable> tables = listRecordTables();
+    if (suspect.isEmpty() || tables.isEmpty()) {
+      return;
+    }
+    try (Connection previous = catalog.openCurrent()) {
+      long missingCount = metadata.countMissingRecords(previous, tables);
+      if (missingCount > 0) {
         throw new PeerQueryException(
             ErrorCode.INVALID_REQUEST,
             "%s has no record or lacks its next page, and the catalog would lose %d records. Export it again, or remove it."
-                .formatted(file, lostCount));
+                .formatted(suspect.get(), missingCount));
       }
     }
   }

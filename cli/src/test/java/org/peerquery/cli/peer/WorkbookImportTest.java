@@ -6,8 +6,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.poi.ss.usermodel.Cell;
 import org.apache.poi.ss.usermodel.CellStyle;
+import org.apache.poi.ss.usermodel.FormulaError;
 import org.apache.poi.ss.usermodel.Row;
 import org.apache.poi.ss.usermodel.Sheet;
 import org.apache.poi.xssf.usermodel.XSSFWorkbook;
@@ -15,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
 
 class WorkbookImportTest extends ImportFixture {
   private final XSSFWorkbook workbook = new XSSFWorkbook();
@@ -80,6 +85,10 @@ class WorkbookImportTest extends ImportFixture {
         "00000\\-0000|70001|00007-0001",
         "000\"a\"|7|007a",
         "0\" cm\"|7|7",
+        "0\" m2\"|7|7",
+        "#\\ ##0|1234|1234",
+        "#'##0|1234|1234",
+        "#\\ ###\\ ##0\\ \"€\"|1234|1234",
         "\"DM \"#,##0.00|1234.5|1234.5",
         "#,##0.00 EUR|1234.5|1234.5",
         "0.00|12.5|12.5",
@@ -126,6 +135,62 @@ class WorkbookImportTest extends ImportFixture {
     addRow(sheet, 0, "Title", "Number");
     addCell(addRow(sheet, 1, "Mill"), 1, "0.00").setCellValue(1962.1);
     assertThat(runFailingImport(saveWorkbook())).contains("`1962.10`", "--type");
+  }
+
+  private void publishPhotos(Path file) throws Exception {
+    runImport(file);
+    writeFile("peer/peer.yaml", "tables: [photos]\nsource: {files: '" + file + "'}\n");
+  }
+
+  private List<String> readPublishedRows() {
+    List<String> rows = new ArrayList<>();
+    Catalog.openCatalog(PeerConfig.loadFile(directory.resolve("peer/peer.yaml")))
+        .scanTable(0, row -> rows.add(row.toString()));
+    return rows;
+  }
+
+  @Test
+  void refreshReadsAPriceInTheRangeOfYears() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Price");
+    addCell(addRow(sheet, 1, "Mill"), 1, "0.00").setCellValue(7.5);
+    publishPhotos(saveWorkbook());
+    addCell(addRow(sheet, 2, "Pond"), 1, "0.00").setCellValue(1450.5);
+    saveWorkbook();
+    runImport();
+    assertThat(readPublishedRows()).containsExactly("[Mill, 7.5]", "[Pond, 1450.5]");
+  }
+
+  @Test
+  void failedFormulaIsPublishedAsNullAndIsNotEmptyToAView() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Closed", "Until");
+    addRow(sheet, 1, "Mill", "yes", "2040");
+    Row broken = addRow(sheet, 2, "Pond");
+    broken.createCell(1).setCellErrorValue(FormulaError.REF.getCode());
+    broken.createCell(2).setCellFormula("C2");
+    addRow(sheet, 3, "Barn").createCell(1).setCellErrorValue(FormulaError.NA.getCode());
+    publishPhotos(saveWorkbook());
+    assertThat(queryCatalog("SELECT title FROM photos WHERE closed IS NULL OR until IS NULL"))
+        .containsExactly("Barn");
+    assertThat(readPublishedRows())
+        .containsExactly("[Mill, yes, 2040]", "[Pond, null, null]", "[Barn, null, null]");
+  }
+
+  @Test
+  void refreshFailsIfAColumnHasLostAllResults() throws Exception {
+    Sheet sheet = workbook.createSheet();
+    addRow(sheet, 0, "Title", "Closed", "Unused");
+    Row row = addRow(sheet, 1, "Mill", "yes");
+    row.createCell(2).setCellFormula("A2");
+    publishPhotos(saveWorkbook());
+    runImport();
+    row.getCell(0).setCellValue("Pond");
+    saveWorkbook();
+    runImport();
+    row.createCell(1).setCellFormula("A2");
+    saveWorkbook();
+    assertThat(runFailingImport()).contains("photos.closed", "no saved result");
   }
 
   @Test

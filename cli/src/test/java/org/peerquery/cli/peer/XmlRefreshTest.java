@@ -10,13 +10,19 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cli.Main;
 
 class XmlRefreshTest extends ImportFixture {
@@ -84,6 +90,89 @@ class XmlRefreshTest extends ImportFixture {
     writeFile("source/books.xml", formatMarc('d', "Book", ""));
     runImport();
     assertThat(queryCatalog("SELECT id FROM record")).isEmpty();
+  }
+
+  private static String formatRecords(String... ids) {
+    return Stream.of(ids)
+        .map(id -> "<record><controlfield tag='001'>" + id + "</controlfield></record>")
+        .collect(Collectors.joining("", "<collection>", "</collection>"));
+  }
+
+  @Test
+  void keepsTheCatalogIfOneFileIsEmptiedWhileAnotherGrows() throws Exception {
+    writeFile("source/maps.xml", formatRecords("map"));
+    writeFile("source/books.xml", formatRecords("a"));
+    runImport(source);
+    writeFile("source/maps.xml", formatRecords());
+    writeFile("source/books.xml", formatRecords("a", "b", "c"));
+    assertThat(runFailingImport()).contains("maps.xml has no record", "lose 1 records");
+    Files.move(source.resolve("maps.xml"), source.resolve("maps 2027.xml"));
+    assertThat(runFailingImport()).contains("maps 2027.xml has no record");
+    writeFile("source/books.xml", formatRecords("a", "map"));
+    runImport();
+  }
+
+  @Test
+  void emptyUpdateFileBlocksNoWithdrawal() throws Exception {
+    writeFile("source/full.xml", formatRecords("1", "2"));
+    writeFile("source/new.xml", formatRecords("3"));
+    runImport(source);
+    writeFile("source/full.xml", formatRecords("1", "2", "3"));
+    writeFile("source/new.xml", formatRecords());
+    writeFile("source/deleted.xml", formatMarc('d', "", ""));
+    runImport();
+    assertThat(queryCatalog("SELECT id FROM record ORDER BY id")).containsExactly("2", "3");
+    writeFile("source/new 2.xml", formatRecords());
+    writeFile("source/full.xml", formatRecords("3"));
+    runImport();
+    assertThat(queryCatalog("SELECT id FROM record")).containsExactly("3");
+  }
+
+  @Test
+  void emptyFileThatAnEarlierReleaseImportedBlocksNoRefresh() throws Exception {
+    writeFile("source/full.xml", formatRecords("1"));
+    writeFile("source/empty.xml", formatRecords());
+    runImport(source);
+    // That release recorded no file names, and imported drafts.
+    Path stateFile = directory.resolve("peer/catalog.db.import");
+    Files.writeString(
+        stateFile,
+        Files.readString(stateFile)
+            .replaceAll("(?m)^\\w+_file\\..*$", "")
+            .replace("source=", "source=earlier "));
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("peer/catalog.db"));
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("INSERT INTO record (id) VALUES ('draft')");
+    }
+    runImport();
+    assertThat(queryCatalog("SELECT id FROM record")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Hamlet, 050505, 1", "Faust, 050505, 0", "Hamlet, 990101, 0", "Hamlet, '', 0"})
+  void suppressionAppliesUnlessTitleAndEntryDayDiffer(
+      String title, String entryDay, String expectedCount) throws Exception {
+    String fixedField = "<controlfield tag='008'>%s</controlfield>";
+    writeFile("source/a.xml", formatMarc('n', "Faust", fixedField.formatted("990101")));
+    writeFile(
+        "source/b.xml",
+        formatMarc(
+            'n',
+            title,
+            fixedField.formatted(entryDay)
+                + "<datafield tag='942'><subfield code='n'>1</subfield></datafield>"));
+    runImport(source);
+    assertThat(queryCatalog("SELECT COUNT(*) FROM record")).containsExactly(expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail("without 003 and a day of entry, two such records look like versions of one")
+  void keepsTwoCatalogsRecordsWithOneNumberAndNoEntryDay() throws Exception {
+    writeFile("source/a.xml", formatMarc('n', "Faust", ""));
+    writeFile("source/b.xml", formatMarc('c', "Hamlet", ""));
+    runImport(source);
+    assertThat(queryCatalog("SELECT title FROM record")).containsExactly("Faust", "Hamlet");
   }
 
   @Test

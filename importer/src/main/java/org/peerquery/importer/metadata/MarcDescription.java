@@ -95,7 +95,18 @@ final class MarcDescription {
             ? RecordVersion.Status.DELETED
             : "acp".indexOf(leader.charAt(STATUS_INDEX)) >= 0
                 ? RecordVersion.Status.CORRECTED
-                : RecordVersion.Status.NEW);
+                : RecordVersion.Status.NEW,
+        // A deletion can be a stub with any title.
+        isDeleted() ? "" : readShortTitle());
+  }
+
+  private String readShortTitle() {
+    for (XmlElement field : element.listChildren("datafield")) {
+      if (field.getAttribute("tag").equals("245")) {
+        return readValue(field, "a");
+      }
+    }
+    return "";
   }
 
   boolean isBibliographic() {

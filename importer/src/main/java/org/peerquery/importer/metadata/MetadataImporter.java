@@ -121,6 +121,20 @@ public final class MetadataImporter {
     return files;
   }
 
+  public List<String> listFilesWithoutNextPage() {
+    return savedPages.listFilesWithoutNextPage();
+  }
+
+  /** Counts the records in {@code tables} of {@code previous} that no file has or deletes. */
+  public long countMissingRecords(Connection previous, Set<RecordTable> tables)
+      throws SQLException {
+    long missingCount = 0;
+    for (RecordTable table : tables) {
+      missingCount += getWriter(table).countMissingRecords(previous);
+    }
+    return missingCount;
+  }
+
   /**
    * Returns whether the files must be read again, with the same {@link IdPlans}. {@code previous}
    * is the last catalog, which has {@code previousTables}.
@@ -331,7 +345,8 @@ public final class MetadataImporter {
                   ? baseUrl.replaceAll("^https?://|\\?.*", "")
                   : "",
               timestamp,
-              record == null ? RecordVersion.Status.DELETED : RecordVersion.Status.NEW));
+              record == null ? RecordVersion.Status.DELETED : RecordVersion.Status.NEW,
+              ""));
     } else if (record == null) {
       deletionCount += isDeleted || !metadata.isEmpty() ? 1 : 0;
       writer.deleteRecord(id);

@@ -66,11 +66,11 @@ final class RecordIdPlan {
     contestedIds.clear();
     try (Statement statement = connection.createStatement()) {
       statement.execute(
-          "CREATE TEMP TABLE entry_%s (source_id, stored_id, origin, timestamp, status)"
+          "CREATE TEMP TABLE entry_%s (source_id, stored_id, origin, timestamp, status, title)"
               .formatted(table.getName()));
     }
     return connection.prepareStatement(
-        "INSERT INTO entry_%s VALUES (?, ?, ?, ?, ?)".formatted(table.getName()));
+        "INSERT INTO entry_%s VALUES (?, ?, ?, ?, ?, ?)".formatted(table.getName()));
   }
 
   /** Returns the id for the next entry with {@code sourceId}, or {@link #OMITTED}. */
@@ -95,6 +95,7 @@ final class RecordIdPlan {
     log.setString(3, version.origin());
     log.setString(4, version.timestamp());
     log.setString(5, version.status().name());
+    log.setString(6, version.title());
     log.executeUpdate();
   }
 
@@ -156,7 +157,8 @@ final class RecordIdPlan {
               new RecordVersion(
                   row.getString(3),
                   row.getString(4),
-                  RecordVersion.Status.valueOf(row.getString(5)));
+                  RecordVersion.Status.valueOf(row.getString(5)),
+                  row.getString(6));
           groups
               .computeIfAbsent(sourceId, _ -> new ArrayList<>(2))
               .add(new Entry(row.getString(2), version));

@@ -14,8 +14,9 @@ import java.util.function.Predicate;
  *
  * @param origin distinguishes different records that have one id
  * @param timestamp sorts by the time of the change, or is empty
+ * @param title distinguishes a suppressed record from those of other origins, or is empty
  */
-record RecordVersion(String origin, String timestamp, Status status) {
+record RecordVersion(String origin, String timestamp, Status status, String title) {
   enum Status {
     NEW,
     CORRECTED,
@@ -23,7 +24,7 @@ record RecordVersion(String origin, String timestamp, Status status) {
   }
 
   /** The version of a record whose format has none. */
-  static final RecordVersion NONE = new RecordVersion("", "", Status.NEW);
+  static final RecordVersion NONE = new RecordVersion("", "", Status.NEW, "");
 
   private static final Comparator<RecordVersion> ORDER =
       Comparator.comparing(RecordVersion::timestamp).thenComparing(RecordVersion::status);
@@ -33,7 +34,7 @@ record RecordVersion(String origin, String timestamp, Status status) {
 
   /**
    * Returns a test for the {@code versions} that no other has replaced or deleted. A deletion
-   * without a timestamp is final, and one whose origin has no record applies to all origins.
+   * without a timestamp is final, and one whose origin has no record applies to each record that it may describe.
    */
   static Predicate<RecordVersion> createCurrentFilter(List<RecordVersion> versions) {
     Map<String, RecordVersion> latestByOrigin = new HashMap<>();
@@ -48,14 +49,23 @@ record RecordVersion(String origin, String timestamp, Status status) {
         RecordVersion target = latestByOrigin.get(deletion.origin);
         String timestamp = deletion.timestamp.isEmpty() ? MAX_TIMESTAMP : deletion.timestamp;
         for (RecordVersion latest : target == null ? latestByOrigin.values() : List.of(target)) {
-          if (latest.timestamp.compareTo(timestamp) <= 0) {
+          if (latest.timestamp.compareTo(timestamp) <= 0 && !deletion.describesOtherItem(latest)) {
             deletedOrigins.add(latest.origin);
           }
         }
       }
     }
     return version ->
-        version.equals(latestByOrigin.get(version.origin))
+        latestByOrigin.get(version.origin) instanceof RecordVersion latest
+            && ORDER.compare(version, latest) == 0
             && !deletedOrigins.contains(version.origin);
+  }
+
+  private boolean describesOtherItem(RecordVersion other) {
+    return areKnownAndDifferent(origin, other.origin) && areKnownAndDifferent(title, other.title);
+  }
+
+  private static boolean areKnownAndDifferent(String first, String second) {
+    return !first.isBlank() && !second.isBlank() && !first.equals(second);
   }
 }

@@ -143,6 +143,29 @@ final class RecordWriter {
     }
   }
 
+  /** Counts the records of {@code previous} whose id is neither stored nor deleted. */
+  long countMissingRecords(Connection previous) throws SQLException {
+    executeAll(
+        List.of(
+            "CREATE INDEX temp.entry_%1$s_source_id ON entry_%1$s (source_id)"
+                .formatted(table.getName())));
+    long missingCount = 0;
+    try (Statement statement = previous.createStatement();
+        ResultSet row = statement.executeQuery("SELECT id FROM " + table.getName());
+        PreparedStatement lookup =
+            connection.prepareStatement(
+                "SELECT 1 FROM %1$s WHERE id = ?1 UNION ALL SELECT 1 FROM entry_%1$s WHERE source_id = ?1 AND status = 'DELETED'"
+                    .formatted(table.getName()))) {
+      while (row.next()) {
+        lookup.setString(1, row.getString(1));
+        try (ResultSet match = lookup.executeQuery()) {
+          missingCount += match.next() ? 0 : 1;
+        }
+      }
+    }
+    return missingCount;
+  }
+
   long countRows(String tableName) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery("SELECT COUNT(*) FROM " + tableName)) {

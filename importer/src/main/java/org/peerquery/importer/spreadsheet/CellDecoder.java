@@ -36,8 +36,14 @@ final class CellDecoder {
   /** Padding, or a character between digits, in a format whose literals are {@code '}. */
   private static final Pattern IDENTIFIER_FIELDS = Pattern.compile("00|[0#][^0#]+[0#]");
 
+  /** Groups of three digits whose separator is a literal, as in {@code # ##0}. */
+  private static final Pattern DIGIT_GROUPS = Pattern.compile("#[\\\\\"]?[ .'’\u00A0\u202F]\"?##[0#]");
+
+  /** A digit that is not the exponent of a unit such as m2. */
+  private static final Pattern IDENTIFIER_DIGIT = Pattern.compile("(?!(?<=m)[23](?!\\d))\\p{Nd}");
+
   /** A year and a running number, such as the accession number 1962.10. */
-  private static final Pattern ACCESSION_NUMBER = Pattern.compile("(1[4-9]|20)\\d\\d\\.\\d+");
+  static final Pattern ACCESSION_NUMBER = Pattern.compile("(1[4-9]|20)\\d\\d\\.\\d+");
 
   /** The ids of the built-in formats for dates and times of East Asia and Thailand. */
   private static final Pattern REGIONAL_DATE_FORMAT_ID =
@@ -139,7 +145,7 @@ final class CellDecoder {
    * 000} do. One for amounts has a fraction or grouped digits, or only a unit after the number.
    */
   private static boolean showsIdentifier(String pattern, String fields) {
-    if (!fields.matches("[^.,%?e]*[0#][^.,%?e]*")) {
+    if (!fields.matches("[^.,%?e]*[0#][^.,%?e]*") || DIGIT_GROUPS.matcher(pattern).find()) {
       return false;
     }
     String literals =
@@ -151,7 +157,7 @@ final class CellDecoder {
                     Objects.toString(literal.group(1), Objects.toString(literal.group(2), "")))
             .collect(Collectors.joining());
     return IDENTIFIER_FIELDS.matcher(fields).find()
-        || literals.codePoints().anyMatch(Character::isDigit)
+        || IDENTIFIER_DIGIT.matcher(literals).find()
         || (fields.matches("[^0#]*'.*") && literals.codePoints().anyMatch(Character::isLetter));
   }
 

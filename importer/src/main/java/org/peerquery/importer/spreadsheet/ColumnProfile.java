@@ -77,6 +77,7 @@ final class ColumnProfile {
   private @Nullable Cell firstInvalid;
   private long invalidCount;
   private long cellCount;
+  private boolean hasFailedCell;
 
   /** {@code name} is {@code table.column}. A few cells of a {@code kept} column may be invalid. */
   ColumnProfile(
@@ -158,6 +159,15 @@ final class ColumnProfile {
     if (formats.isEmpty()) {
       firstRejected = cell;
     }
+  }
+
+  /** See {@link CsvRow#failedColumns}. */
+  void addFailedCell() {
+    hasFailedCell = true;
+  }
+
+  boolean hasOnlyFailedCells() {
+    return hasFailedCell && isEmpty();
   }
 
   /** Counts a cell that the chosen format does not read. */

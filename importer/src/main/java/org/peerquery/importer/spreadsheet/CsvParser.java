@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -203,7 +204,8 @@ final class CsvParser implements RowParser {
         cells,
         record.getFieldCount(),
         List.copyOf(quotes.quotedCells),
-        quotes.paddedCellCount);
+        quotes.paddedCellCount,
+        Set.of());
   }
 
   private String cleanCell(String cell) {

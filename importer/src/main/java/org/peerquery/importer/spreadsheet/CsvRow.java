@@ -1,6 +1,7 @@
 package org.peerquery.importer.spreadsheet;
 
 import java.util.List;
+import java.util.Set;
 import org.peerquery.model.Values;
 
 /**
@@ -10,9 +11,11 @@ import org.peerquery.model.Values;
  * @param fieldCount includes the trailing empty cells
  * @param quotedCells the unstripped text between each pair of enclosing quotes
  * @param paddedCellCount the unquoted cells after the first that start with a space and a letter
+ * @param failedColumns of the empty cells whose formula has no saved result, or an error other than
+ *     {@code #N/A}, which means that there is no value
  */
 record CsvRow(
-    long line, List<String> cells, int fieldCount, List<String> quotedCells, int paddedCellCount) {
+    long line, List<String> cells, int fieldCount, List<String> quotedCells, int paddedCellCount, Set<Integer> failedColumns) {
   boolean hasQuotedCell() {
     return !quotedCells.isEmpty();
   }

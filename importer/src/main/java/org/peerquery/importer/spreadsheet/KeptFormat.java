@@ -1,6 +1,8 @@
 package org.peerquery.importer.spreadsheet;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -29,6 +31,14 @@ final class KeptFormat {
   private @Nullable String firstOtherCell;
   private boolean hasPossibleIdentifier;
 
+  /** The numbers of digits in the fractions of a decimal column. */
+  private final BitSet fractionLengths = new BitSet();
+
+  /** Whether a cell with a fraction is not a year and a running number. */
+  private boolean hasAmount;
+
+  private boolean isWorkbook;
+
   /** {@code allFormats} are those of the column's type, and not empty. */
   KeptFormat(KeptTable.Column column, List<CellFormat> allFormats) {
     this.column = column;
@@ -41,6 +51,9 @@ final class KeptFormat {
   }
 
   void addCell(String text) {
+    if (column.type() == ValueType.DECIMAL) {
+      recordFraction(text);
+    }
     List<CellFormat> readers = listReaders(keptFormats, text);
     if (readers.isEmpty()) {
       List<CellFormat> otherReaders = listReaders(allFormats, text);
@@ -69,8 +82,28 @@ final class KeptFormat {
     }
   }
 
+  private void recordFraction(String text) {
+    int separatorIndex = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
+    if (separatorIndex >= 0 && !listReaders(allFormats, text).isEmpty()) {
+      fractionLengths.set(text.length() - separatorIndex - 1);
+      hasAmount = hasAmount || !CellDecoder.ACCESSION_NUMBER.matcher(text).matches();
+    }
+  }
+
+  /**
+   * Returns whether the last zeros of {@code text} only pad an amount: all fractions of the column
+   * have one length, or {@link CellDecoder} has added the zeros.
+   */
+  private boolean isPaddedAmount(String text, Object value) {
+    return hasAmount
+        && value instanceof BigDecimal
+        && (fractionLengths.cardinality() == 1
+            || (isWorkbook && CellDecoder.ACCESSION_NUMBER.matcher(text).matches()));
+  }
+
   /** Call it after the last cell. Throws if the export may have changed the meaning of cells. */
   CellFormat chooseFormat(CsvFile file, String name) {
+    isWorkbook = !file.getParser().isDelimited();
     for (CellFormat format : commonFormats) {
       if (firstOtherCell != null && disagreements.containsKey(format)) {
         throw file.getParser()
@@ -117,7 +150,7 @@ final class KeptFormat {
         }
       }
       if (value != null) {
-        return isAccepted ? value : null;
+        return isAccepted || isPaddedAmount(text, value) ? value : null;
       }
     }
     return null;

@@ -10,7 +10,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.connector.Jdbc;
@@ -20,8 +22,9 @@ import org.peerquery.storage.connector.Jdbc;
  * TABLE} statement, which is replaced together with the rows and is never published.
  *
  * @param origin null if the table has no such comment, as in the catalog of an earlier release
+ * @param filledColumns the names of the columns that have a valid cell
  */
-public record KeptTable(String name, @Nullable Origin origin, List<Column> columns, long rowCount) {
+public record KeptTable(String name, @Nullable Origin origin, List<Column> columns, Set<String> filledColumns, long rowCount) {
   private static final String COMMENT_START = "/* source: ";
   private static final String COMMENT_END = " */";
 
@@ -48,6 +51,7 @@ public record KeptTable(String name, @Nullable Origin origin, List<Column> colum
             Jdbc.queryColumn(connection, "SELECT sql FROM sqlite_schema WHERE name = ?", name)
                 .getFirst());
     List<Column> columns = new ArrayList<>();
+    Set<String> filledColumns = new HashSet<>();
     for (String[] row :
         Jdbc.queryRows(
             connection, "SELECT name, type FROM pragma_table_info(?) ORDER BY cid", name)) {
@@ -61,6 +65,12 @@ public record KeptTable(String name, @Nullable Origin origin, List<Column> colum
               column.path("header").textValue(),
               formats,
               column.path("declared").asBoolean()));
+      String cellSql =
+          "SELECT 1 FROM %s WHERE typeof(%s) NOT IN ('null', 'blob') LIMIT 1"
+              .formatted(Jdbc.quoteIdentifier(name), Jdbc.quoteIdentifier(row[0]));
+      if (!Jdbc.queryColumn(connection, cellSql).isEmpty()) {
+        filledColumns.add(row[0]);
+      }
     }
     return new KeptTable(
         name,
@@ -68,6 +78,7 @@ public record KeptTable(String name, @Nullable Origin origin, List<Column> colum
             ? null
             : new Origin(source.path("file").asText(), source.path("sheet").asText()),
         columns,
+        filledColumns,
         Long.parseLong(
             Jdbc.queryColumn(connection, "SELECT COUNT(*) FROM " + Jdbc.quoteIdentifier(name))
                 .getFirst()));

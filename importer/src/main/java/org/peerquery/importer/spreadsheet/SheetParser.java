@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.poi.openxml4j.opc.PackagePart;
 import org.apache.poi.ss.util.CellAddress;
@@ -80,9 +82,10 @@ final class SheetParser implements RowParser {
             XmlElement row = reader.readElement();
             String number = row.getAttribute("r");
             line = number.isEmpty() ? line + 1 : Long.parseLong(number);
-            List<String> cells = line < firstLine ? List.of() : readCells(row, line);
+            Set<Integer> failedColumns = new HashSet<>();
+            List<String> cells = line < firstLine ? List.of() : readCells(row, line, failedColumns);
             if (!cells.isEmpty()
-                && !visitor.visitRow(new CsvRow(line, cells, cells.size(), List.of(), 0))) {
+                && !visitor.visitRow(new CsvRow(line, cells, cells.size(), List.of(), 0, failedColumns))) {
               return;
             }
           }
@@ -102,7 +105,8 @@ final class SheetParser implements RowParser {
     }
   }
 
-  private List<String> readCells(XmlElement row, long line) {
+  /** Fills {@code failedColumns} as {@link CsvRow} describes. */
+  private List<String> readCells(XmlElement row, long line, Set<Integer> failedColumns) {
     boolean isNewRow = line > lastNotedLine;
     lastNotedLine = Math.max(lastNotedLine, line);
     List<String> cells = new ArrayList<>();
@@ -114,6 +118,9 @@ final class SheetParser implements RowParser {
         throw new IllegalArgumentException("the cell address " + address + " is out of order");
       }
       String text = CsvRow.cleanCell(decoder.decodeCell(cell));
+      if (text.isEmpty() && hasFailed(cell)) {
+        failedColumns.add(column);
+      }
       if (!text.isEmpty()) {
         while (cells.size() < column) {
           cells.add("");
@@ -133,6 +140,13 @@ final class SheetParser implements RowParser {
       notes.addNote("hidden rows that were imported", getOrigin() + ", line " + line);
     }
     return cells;
+  }
+
+  private static boolean hasFailed(XmlElement cell) {
+    String value = cell.getChild("v").getOwnText();
+    return cell.getAttribute("t").equals("e")
+        ? !value.equals("#N/A")
+        : value.isEmpty() && cell.listChildren("is").isEmpty() && lacksResult(cell);
   }
 
   private static boolean lacksResult(XmlElement cell) {

@@ -183,6 +183,7 @@ public final class SpreadsheetImporter {
     List<String> headers = input.listHeaders().subList(0, profiles.size());
     if (kept != null) {
       checkRefresh(kept, file, headers, profiles);
+      checkFormulaResults(kept, file, names, profiles);
     }
     List<CellFormat> formats = chooseFormats(profiles, file);
     boolean needsHeaderCheck = file.isHeaderAssumed() && kept == null;
@@ -260,6 +261,21 @@ public final class SpreadsheetImporter {
     }
   }
 
+  /** A program that does not calculate formulas drops their results when it saves a workbook. */
+  private void checkFormulaResults(
+      KeptTable kept, CsvFile file, List<String> names, List<ColumnProfile> profiles) {
+    for (int column = 0; column < names.size(); column++) {
+      if (profiles.get(column).hasOnlyFailedCells()
+          && kept.filledColumns().contains(names.get(column))
+          && keptLayout.requiresRows(kept)) {
+        throw file.getParser()
+            .createError(
+                "each formula of %s.%s has an error or no saved result, so the column would lose its values. Correct them, and save the workbook in a program that calculates them."
+                    .formatted(kept.name(), names.get(column)));
+      }
+    }
+  }
+
   /** Omits the last columns that have neither a name nor a value. */
   private List<ColumnProfile> profileColumns(
       String table, List<String> names, Map<String, KeptTable.Column> keptColumns, CsvFile file)
@@ -282,6 +298,9 @@ public final class SpreadsheetImporter {
           for (int column = 0; column < names.size(); column++) {
             for (CsvRow row : rows) {
               profiles.get(column).addCell(row.line(), row.getCell(column));
+              if (row.failedColumns().contains(column)) {
+                profiles.get(column).addFailedCell();
+              }
             }
           }
         });

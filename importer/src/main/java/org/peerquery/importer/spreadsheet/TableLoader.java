@@ -30,6 +30,9 @@ final class TableLoader {
   /** What SQLite or the peer could convert to a value of the column's type, such as 007 to 7. */
   private static final Pattern NUMERIC_TEXT = Pattern.compile("[\\d\\s.,:/eETZ+-]+");
 
+  /** Occurs in no UTF-8 text, so the peer reads it as NULL in a column of any type. */
+  private static final byte INVALID_BYTE = (byte) 0xFF;
+
   private final Connection connection;
   private final String table;
   private final List<String> columnNames;
@@ -117,7 +120,7 @@ final class TableLoader {
   private @Nullable Object convertCell(CsvRow row, int column) {
     String cell = row.getCell(column);
     if (cell.isEmpty()) {
-      return null;
+      return row.failedColumns().contains(column) ? new byte[] {INVALID_BYTE} : null;
     }
     return switch (formats.get(column).parser().apply(cell)) {
       // The peer reads an invalid cell as NULL, and counts it. To a view it is not empty.
