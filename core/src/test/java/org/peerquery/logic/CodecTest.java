@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
@@ -135,6 +136,20 @@ final class CodecTest {
                   .getRequiredRevision())
           .isEqualTo(columns.getFirst().equals(period) ? Messages.PERIOD_REVISION : 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail("the previous release accepts it, and reads no period in Herbst 1925")
+  void subqueryOnAPeriodRequiresTheRevisionOfItsWordedSpellings() {
+    Column period = new Column("written", ValueType.PERIOD, false, false, false, null);
+    Conjunction part =
+        new Conjunction(List.of(new Atom(0, new int[] {0}, false)), List.of(), List.of());
+    Subquery subquery = new Subquery(1, List.of(new Goal(1, 0, part, List.of())));
+    Layout layout = new Layout(List.of(new Table("letter", List.of(period))));
+    byte[] bytes = GoalCodec.encodeSubquery(subquery, layout).getBytes();
+    assertThat(
+            parseMessage(SubqueryProto.Subquery.parser(), bytes).getHeader().getRequiredRevision())
+        .isGreaterThan(Messages.NEAR_WORD_REVISION);
   }
 
   @Test

@@ -34,7 +34,8 @@ record RecordVersion(String origin, String timestamp, Status status, String titl
 
   /**
    * Returns a test for the {@code versions} that no other has replaced or deleted. A deletion
-   * without a timestamp is final, and one whose origin has no record applies to each record that it may describe.
+   * without a timestamp is final, and one whose origin has no record applies to each record that it
+   * may describe.
    */
   static Predicate<RecordVersion> createCurrentFilter(List<RecordVersion> versions) {
     Map<String, RecordVersion> latestByOrigin = new HashMap<>();

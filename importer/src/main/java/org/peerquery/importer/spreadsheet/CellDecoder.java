@@ -37,7 +37,8 @@ final class CellDecoder {
   private static final Pattern IDENTIFIER_FIELDS = Pattern.compile("00|[0#][^0#]+[0#]");
 
   /** Groups of three digits whose separator is a literal, as in {@code # ##0}. */
-  private static final Pattern DIGIT_GROUPS = Pattern.compile("#[\\\\\"]?[ .'’\u00A0\u202F]\"?##[0#]");
+  private static final Pattern DIGIT_GROUPS =
+      Pattern.compile("#[\\\\\"]?[ .'’\u00A0\u202F]\"?##[0#]");
 
   /** A digit that is not the exponent of a unit such as m2. */
   private static final Pattern IDENTIFIER_DIGIT = Pattern.compile("(?!(?<=m)[23](?!\\d))\\p{Nd}");

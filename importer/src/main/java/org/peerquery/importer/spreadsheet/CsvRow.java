@@ -15,7 +15,12 @@ import org.peerquery.model.Values;
  *     {@code #N/A}, which means that there is no value
  */
 record CsvRow(
-    long line, List<String> cells, int fieldCount, List<String> quotedCells, int paddedCellCount, Set<Integer> failedColumns) {
+    long line,
+    List<String> cells,
+    int fieldCount,
+    List<String> quotedCells,
+    int paddedCellCount,
+    Set<Integer> failedColumns) {
   boolean hasQuotedCell() {
     return !quotedCells.isEmpty();
   }

@@ -22,9 +22,14 @@ import org.peerquery.storage.connector.Jdbc;
  * TABLE} statement, which is replaced together with the rows and is never published.
  *
  * @param origin null if the table has no such comment, as in the catalog of an earlier release
- * @param filledColumns the names of the columns that have a valid cell
+ * @param filledColumns the names of the columns that have a valid cell, if the origin is a sheet
  */
-public record KeptTable(String name, @Nullable Origin origin, List<Column> columns, Set<String> filledColumns, long rowCount) {
+public record KeptTable(
+    String name,
+    @Nullable Origin origin,
+    List<Column> columns,
+    Set<String> filledColumns,
+    long rowCount) {
   private static final String COMMENT_START = "/* source: ";
   private static final String COMMENT_END = " */";
 
@@ -68,7 +73,8 @@ public record KeptTable(String name, @Nullable Origin origin, List<Column> colum
       String cellSql =
           "SELECT 1 FROM %s WHERE typeof(%s) NOT IN ('null', 'blob') LIMIT 1"
               .formatted(Jdbc.quoteIdentifier(name), Jdbc.quoteIdentifier(row[0]));
-      if (!Jdbc.queryColumn(connection, cellSql).isEmpty()) {
+      if (!source.path("sheet").asText().isEmpty()
+          && !Jdbc.queryColumn(connection, cellSql).isEmpty()) {
         filledColumns.add(row[0]);
       }
     }

@@ -85,7 +85,8 @@ final class SheetParser implements RowParser {
             Set<Integer> failedColumns = new HashSet<>();
             List<String> cells = line < firstLine ? List.of() : readCells(row, line, failedColumns);
             if (!cells.isEmpty()
-                && !visitor.visitRow(new CsvRow(line, cells, cells.size(), List.of(), 0, failedColumns))) {
+                && !visitor.visitRow(
+                    new CsvRow(line, cells, cells.size(), List.of(), 0, failedColumns))) {
               return;
             }
           }
