@@ -56,10 +56,12 @@ record RecordVersion(String origin, String timestamp, Status status, String titl
         }
       }
     }
-    return version ->
-        latestByOrigin.get(version.origin) instanceof RecordVersion latest
-            && ORDER.compare(version, latest) == 0
-            && !deletedOrigins.contains(version.origin);
+    return version -> {
+      RecordVersion latest = latestByOrigin.get(version.origin);
+      return latest != null
+          && ORDER.compare(version, latest) == 0
+          && !deletedOrigins.contains(version.origin);
+    };
   }
 
   private boolean describesOtherItem(RecordVersion other) {

@@ -47,7 +47,9 @@ record CellFormat(
   /** A double keeps this many digits, so a plain number of this length needs no further check. */
   private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
 
-  /** The years 1400 to 2099. */
+  static final int MIN_COMMON_YEAR = 1400;
+
+  /** The years from {@link #MIN_COMMON_YEAR} to 2099. */
   private static final Pattern COMMON_YEAR_SUFFIX = Pattern.compile("(1[4-9]|20)\\d\\d$");
 
   private static final Pattern ZERO_FRACTION_SUFFIX = Pattern.compile("[.,]00?$");

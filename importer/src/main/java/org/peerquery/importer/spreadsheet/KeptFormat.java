@@ -1,6 +1,7 @@
 package org.peerquery.importer.spreadsheet;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -130,9 +131,12 @@ final class KeptFormat {
         isDeclared || (column.header() == null && hasPossibleIdentifier));
   }
 
-  /** An earlier release did not record whether the member chose the type. */
+  /**
+   * An earlier release did not record whether the member chose the type. A period keeps its
+   * spelling in the catalog.
+   */
   private boolean allowsIdentifiers() {
-    return isDeclared || column.header() == null;
+    return isDeclared || column.header() == null || column.type() == ValueType.PERIOD;
   }
 
   private @Nullable Object parseCell(String text) {
@@ -150,7 +154,12 @@ final class KeptFormat {
         }
       }
       if (value != null) {
-        return isAccepted || isPaddedAmount(text, value) ? value : null;
+        // Only its early year makes such a date look like an identifier.
+        boolean isEarlyDate =
+            formats.equals(keptFormats)
+                && value instanceof LocalDate date
+                && date.getYear() < CellFormat.MIN_COMMON_YEAR;
+        return isAccepted || isEarlyDate || isPaddedAmount(text, value) ? value : null;
       }
     }
     return null;
