@@ -82,7 +82,8 @@ class PredictionTest {
 
   @Test
   void recordsOutlastACommitThatDoesNotAffectThem() throws Exception {
-    startNetwork(TABLES_ONLY);
+    // Slow filters would cause enough fetches for a table copy, which then replaces the records.
+    startNetwork(TABLES_ONLY, /* copiesTables= */ false);
     DispatchCounters counters = ((ScreeningDispatcher) dispatcher).counters();
     // The first scan has nothing to compare with.
     database.executeSql("INSERT INTO person VALUES ('Fichte')");
@@ -245,9 +246,14 @@ class PredictionTest {
   }
 
   private void startNetwork(String peerYaml) throws Exception {
+    startNetwork(peerYaml, /* copiesTables= */ true);
+  }
+
+  private void startNetwork(String peerYaml, boolean copiesTables) throws Exception {
     database = new PersonDatabase(directory, peerYaml);
     network = new TestNetwork(DispatchMode.AUTO, 1);
     dispatcher = network.getDispatcher();
+    ((ScreeningDispatcher) dispatcher).copier().setEnabled(copiesTables);
     names = new PlannedNames("p" + PEER_INDEX, database.getLayout());
     network.replaceEvaluator(PEER_INDEX, database.getEvaluator());
     waitForPrediction();
