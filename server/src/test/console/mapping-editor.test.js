@@ -93,6 +93,8 @@ test("a page from the back-forward cache ends after a sign-out in its tab", asyn
   await page.evaluate(() => history.back());
   const text = await observer.waitForFunction(() => localStorage.getItem("restored"));
   assert.match((await text.jsonValue()) ?? "", /^You have signed out/);
+  // The restored page reloads, and a route that is running when the browser closes would throw.
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("signing out ends the requests of a page whose reload is cancelled", async (context) => {
