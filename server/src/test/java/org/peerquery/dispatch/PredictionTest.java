@@ -96,6 +96,8 @@ class PredictionTest {
     waitUntil(
         "the coordinator has tested both fetches",
         () -> counters.keptFetches.sum() > 0 && counters.outdatedFetches.sum() == 1);
+    // The records move before queries see the new summary.
+    waitForPrediction();
 
     assertThat(isPredicted("Kant", createResult("Kant"))).isTrue();
     assertThat(findName("Fichte")).isEqualTo(SubqueryResult.EMPTY);
