@@ -2,8 +2,10 @@ package org.peerquery.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   @ParameterizedTest
@@ -12,5 +14,18 @@ class MemoryBudgetTest {
     long heapBytes = heapMebibytes << 20;
     assertThat(MemoryBudget.computeReservedBytes(heapBytes, false))
         .isLessThan(heapBytes * maxPercentage / 100);
+  }
+
+  @Test
+  @ExpectedToFail("the limits of a member's own work are not reserved")
+  void evaluationAndIndexesFitBesideTheQueriesOfAStandIn() {
+    long heapBytes = 512 << 20;
+    assertThat(
+            MemoryBudget.computeReservedBytes(heapBytes, /* isStandIn= */ true)
+                + MemoryBudget.EVALUATION.computeBytes(heapBytes)
+                + MemoryBudget.VALUE_INDEXES.computeBytes(heapBytes)
+                + MemoryBudget.WORD_DICTIONARIES.computeBytes(heapBytes)
+                + MemoryBudget.ROW_ARRAYS.computeBytes(heapBytes))
+        .isLessThan(heapBytes);
   }
 }
