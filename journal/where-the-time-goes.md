@@ -9,7 +9,7 @@ One machine cannot answer it: the sources and their three replicas take about 10
 
 ## Answer
 
-**The main job does not hold.** After 18 minutes at 400 queries a second, 53% of the answers were complete, and that share had almost stopped rising. At 100 a second it was 97%. No checked answer was wrong.
+**The main job does not hold.** After 18 minutes at 400 queries a second, 53% of the answers were complete, and that share had almost stopped rising. At 100 a second it was 97%. None of the 567,646 checked responses was wrong.
 
 **The machines compute; the disk and the network are not the limit.** Most of that work is one statement: a word search with a prefix, such as `Busekmann Car*`, costs a member 100 ms where its two whole words cost 0.05 ms.
 Next come the 144 fetches of a query, and the coordinator's 47 ms of routing. [The ranked list](#what-to-speed-up) has the evidence.
@@ -45,7 +45,7 @@ Next come the 144 fetches of a query, and the coordinator's 47 ms of routing. [T
 
 - **Latency** is round trips alone. The client reaches an asker at A, B or C in 2, 20 or 40 ms, and those sites got 36, 36 and 29% of the queries. A coordinator of the same site adds 2 ms, and a majority of the voters 20, 20 or 40 ms.
   Each site has a replica of each member, so the fetches fit within that. The sums are 24, 42 and 82 ms. Fetching from the owners, as today, makes them 44, 82 and 102 ms, and 84, 142 and 162 ms for a join.
-- **CPU time** allows each of an answer's 163 rows three page reads of 0.1 ms, without any cache, and the coordinator the 9 ms that it measurably takes to plan, merge and serialize. That is 24 of the 548 cores.
+- **CPU time** allows each of an answer's 163 rows three page reads of 0.1 ms, without any cache, and the coordinator the 9 ms that it measurably takes to plan, merge and serialize. That is 23 of the 548 cores.
 - **The start** is the 148 s until the last process began, and one build of a snapshot at today's median of 142 s. Nobody has to wait for a copy. With the copies, today's 288,000 s of CPU time would take 526 s if they were spread evenly.
   The disk alone would write a machine's three replicas in 5 s.
 
@@ -117,18 +117,43 @@ The join took 12 s until its mapping was saved, and the leave 2 s. Neither they 
 | The mix, minutes 16 to 18 | 400 | 178 | 53% | 1,410 | 284 |
 | `by_person` alone | 400 | 60 | 96% | 218 | 93 |
 | **`word_search` alone, at its share of the mix** | 40 | 40 | 46% | The timeout | **239** |
-| The mix | 100 | 90 | 97% | 273 | About 100 |
+| The mix | 100 | 90 | 97% | 273 | 101 |
 | The mix | 200 | 70 | 84% | About 600 | 191 |
 | `name_prefix` alone, at its share | 32 | 40 | 91% | About 215 | 44 |
 
 The run of `by_person` had a stall of 7 s outside the coordinators, which delayed 1,131 answers of 217 askers past the timeout. That points to the client's machine, and was not traced. After it, 98.8% were complete, with a p50 of 150 ms.
 
+### Pushed further
+
+These followed in this order. The crawler searched for surnames of the generated catalogs, each once. The frequent words were seven given names, in searches with `LIMIT 50`.
+
+| Traffic or fault | Rate | Seconds | Complete | p50, ms | Busy cores of the peers |
+| --- | --- | --- | --- | --- | --- |
+| A crawler | 40 | 25 | 94% | 388 | 127 |
+| A crawler | 400 | 40 | 19% | The timeout | 245 |
+| **Frequent words** | **2** | 25 | **0 of 51** | The timeout | **447** |
+| The mix with edits, while 24 to 40 members a minute refresh | 100 | 450 | 92 to 97% | 364 to 570 | 242 |
+| The next half minute, before any fault | 100 | 30 | 66% | 875 | 229 |
+| Site B is cut off: 166 members, two voters and 16 coordinators | 100 | 60 | 47%, and 26% more partial within the outage | About 1,250 | 222 |
+| The 90 s after its return | 100 | 90 | 54, 63 and 80% | 1,149 to 680 | |
+| After a power loss of all machines, once all were ready | 100 | 120 | 11% | The timeout | 335 |
+
+- **Two searches a second for a frequent word took four fifths of the network.** The members then built row arrays for about 21,000 s of CPU time, which is part of the next row's 242 cores.
+- The refreshes were the default ones. Members that start together all refresh 48 to 60 minutes later.
+- The drop before the site's loss was not traced, so the cost of that loss is not known by itself. 2% of its queries were refused, and an edit took 4.8 s. 17 queries that began within a second of the return got no response in 4 s.
+- **The power loss lost nothing that was checked.** Only `registry/` could lose its unsynced writes. Each mapping and each snapshot's data version was there again, and no peer needed more than its start command.
+- **But no member was ready for 3 minutes after the restart, and the last after 4.** As at the first start, all waited for the leader's confirmation of their address. Its peer got a seventh to a third of the core, and the rest went to the tunnel or was stolen, so other machines may do better.
+  The members retry at least every 2 s, and the graph's version rose from 107 to 316 without a change of a layout or mapping. Neither was traced. The coordinators then fetched 58 GB of summaries in two minutes.
+- No peer crashed. 47 of the 49 coordinators ran out of disk for filters, and some mirrors had none for a refreshed copy: 44 snapshots lacked one before the power loss.
+
+Not run: 800 members, live members, coordinators of one core or 4 GB, and over 400 queries a second, since the network fails below that.
+
 ## What to speed up
 
-The first three decide the main job. No gain was measured, since nothing was changed.
+The first three cost the main job most. No gain was measured, since nothing was changed.
 
 1. **Word searches with a prefix, at the members.** `DB.execute`, the first step of an SQLite statement, was 86% of ten members' CPU samples, and 40% of five coordinators', which are members too. A quarter of the word searches have a prefix.
-   FTS5 merges all postings of a prefix before it intersects, so the cost does not depend on the other word. Probing for the whole words and testing the prefix on their rows would avoid that.
+   FTS5 merges all postings of a prefix before it intersects, so the cost does not depend on the other word. Probing for the whole words and testing the prefix on their rows would avoid that. A word that is frequent by itself needs a bound on its work too.
    The statements below ran by hand on the snapshot of `nuwald`. The last is the form of `WORD_PART`; the profile cannot tell how often that ran. A third of the members' samples were on the event loop, where such a statement also blocks all other requests.
 
    | Statement | Rows | CPU, ms |
@@ -149,7 +174,7 @@ The first three decide the main job. No gain was measured, since nothing was cha
 5. **The cold start of the coordinators.** All 49 were saturated for the first minutes. Searches for plans were 36% of their samples, and C2 took another 16% of their cores. Each also tried to copy the tables of members of 2 GB:
    in two minutes they received 13 GB beside the filters, and counted 1.5 billion scanned rows, for 119 lookups in copies. The manifest's size rules those scans out beforehand.
 6. **The start.** A member is ready only after its mirrors have built their copies, which is 520 s after its own snapshot at the median. Copies took 162,000 s of CPU time, and the snapshots themselves 72,000. The transfers were only 350 MB a copy.
-   Save the first publish without waiting, and spread the copies evenly.
+   Save the first publish without waiting, and spread the copies evenly. Find out why the leader needs minutes to confirm 499 unchanged addresses.
 
 Not worth work now: the version's confirmation, merging, serialization, the relays and the disks.
 

@@ -93,9 +93,8 @@ def main() -> None:
             f"{name}, {len(ends)} machines: 50% {half - origin:.0f}, 90% {most - origin:.0f}, last {last - origin:.0f}"
         )
         tail = [host for end_time, host in ends if end_time >= most]
-        print(
-            f"  last tenth: {describe_hosts(tail, arguments.load_time)}, {[host.peer for host in tail[-LAST_HOST_COUNT:]]}"
-        )
+        last_names = [host.peer for host in tail[-LAST_HOST_COUNT:]]
+        print(f"  last tenth: {describe_hosts(tail, arguments.load_time)}, {last_names}")
         if most > start_time:
             print_time_use([host.sum_increases(start_time, most) for host in hosts])
             start_time = most
