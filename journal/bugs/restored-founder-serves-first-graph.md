@@ -7,4 +7,4 @@
 - **Limit.** The revert of a whole file system, or a backup from before this release, still depends on the receipt. The tests of receipts now revert in that way. `peer recover` on such a disk still founds a second network.
 - **Test.** `RestoredDiskTest.restoredFounderWithoutOtherMembersStartsOnlyOnCommand`.
 - **Script.** `restored_founder_forms_own_network.py`.
-- **Cost.** A network of one member needs `peer resume` once after its state directory is restored, copied or `chown`ed.
+- **Cost.** A network of one member needs `peer resume` once after its state directory is restored or copied.

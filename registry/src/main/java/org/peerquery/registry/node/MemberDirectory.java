@@ -40,6 +40,9 @@ public final class MemberDirectory implements AddressBook {
   private volatile Index index;
   private volatile boolean isRemovalConfirmed;
 
+  /** Whether the file lists only one member. */
+  private volatile boolean isSoleMemberStored;
+
   /**
    * The file's second record: its writer's entry, with an address that the voters have not saved.
    */
@@ -78,6 +81,7 @@ public final class MemberDirectory implements AddressBook {
   MemberDirectory(Path stateDirectory, Directory directory) {
     this.stateDirectory = stateDirectory;
     index = new Index(directory);
+    isSoleMemberStored = directory.members().size() == 1;
   }
 
   /** Returns whether {@code stateDirectory} belongs to a peer that has joined a network. */
@@ -111,7 +115,7 @@ public final class MemberDirectory implements AddressBook {
   }
 
   static void saveDirectory(Path stateDirectory, Directory directory) throws IOException {
-    writeRecords(stateDirectory, List.of(directory));
+    writeRecords(stateDirectory, directory.members().size() == 1, List.of(directory));
   }
 
   /**
@@ -121,14 +125,20 @@ public final class MemberDirectory implements AddressBook {
   void saveFile(String localName, @Nullable Address localAddress) throws IOException {
     Index current = index;
     Member saved = current.membersByName.get(localName);
+    boolean hasSoleMember = current.directory.members().size() == 1;
+    // A restored file stays so until 'peer resume', also if a new address is added to it.
+    boolean isRestored =
+        isSoleMemberStored && new FileStamp(resolveFile(stateDirectory)).isFileRestored();
     writeRecords(
         stateDirectory,
+        hasSoleMember && !isRestored,
         saved == null || localAddress == null || saved.address().equals(localAddress)
             ? List.of(current.directory)
             : List.of(
                 current.directory,
                 new Directory(
                     current.directory.version(), List.of(saved.replaceAddress(localAddress)))));
+    isSoleMemberStored = hasSoleMember;
   }
 
   /** Returns whether the loaded file lacks {@code localAddress}, as saved or as unsaved. */
@@ -153,15 +163,17 @@ public final class MemberDirectory implements AddressBook {
     }
   }
 
-  private static void writeRecords(Path stateDirectory, List<Directory> records)
+  /** No listed member can expose a backup of a file with one member, so that needs a stamp. */
+  private static void writeRecords(Path stateDirectory, boolean isStamped, List<Directory> records)
       throws IOException {
-    DurableFiles.replaceFile(
-        resolveFile(stateDirectory),
+    byte[] content =
         RecordFile.encodeFile(
-            records.stream().map(record -> record.toProto().toByteArray()).toList()));
-    // No listed member can expose a backup of this file, so its voter checks the stamp.
-    if (records.getFirst().members().size() == 1) {
-      new FileStamp(resolveFile(stateDirectory)).saveStamp();
+            records.stream().map(record -> record.toProto().toByteArray()).toList());
+    if (isStamped) {
+      new FileStamp(resolveFile(stateDirectory))
+          .replaceFile(target -> DurableFiles.replaceFile(target, content));
+    } else {
+      DurableFiles.replaceFile(resolveFile(stateDirectory), content);
     }
   }
 

@@ -41,11 +41,16 @@ public final class DurableFiles {
         writeFully(channel, content);
         channel.force(true);
       }
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      moveFile(temporaryFile, file);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    syncDirectory(directory);
+  }
+
+  /** Renames {@code source} within its directory. The new name is durable on return. */
+  static void moveFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(Objects.requireNonNull(target.toAbsolutePath().getParent()));
   }
 
   /** Writes in slices, since the JDK keeps a native buffer as large as the largest write. */

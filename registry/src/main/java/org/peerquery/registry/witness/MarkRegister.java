@@ -341,11 +341,13 @@ public final class MarkRegister {
   }
 
   private void savePolicyFile() throws IOException {
-    if (!mark.policy().equals(readPolicyFile().policy())) {
-      DurableFiles.replaceFile(
-          policyFile, RecordFile.encodeFile(List.of(signer.signMark(mark).toByteArray())));
+    FileStamp stamp = new FileStamp(policyFile);
+    if (mark.policy().equals(readPolicyFile().policy())) {
+      stamp.saveStamp();
+    } else {
+      byte[] content = RecordFile.encodeFile(List.of(signer.signMark(mark).toByteArray()));
+      stamp.replaceFile(target -> DurableFiles.replaceFile(target, content));
     }
-    new FileStamp(policyFile).saveStamp();
   }
 
   private WitnessSelector createSelector() {

@@ -394,6 +394,22 @@ class RestoredDiskTest {
   }
 
   @Test
+  void restoredFounderWaitsAlthoughItHasRewrittenItsMemberFile() throws IOException {
+    try (RegistryNetwork founded =
+        new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {
+      founded.startNodes("founder").awaitConfirmation("founder");
+      founded.stopNodes("founder");
+      founded.backUpState("founder");
+      founded.restoreState("founder");
+
+      // A start at a new address saves the file before the voter checks its stamp.
+      MemberDirectory.loadDirectory(founded.resolveState("founder")).saveFile("founder", null);
+
+      founded.startNodes("founder").awaitOutage("founder", "lists no other member");
+    }
+  }
+
+  @Test
   void restoredFounderStopsAlthoughItSignedTheJoinOfNoVoter() throws IOException {
     try (RegistryNetwork founded =
         new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {

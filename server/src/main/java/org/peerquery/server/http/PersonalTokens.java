@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.TextFiles;
+import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.FileStamp;
 import org.peerquery.registry.state.RevokedTokens;
 import org.peerquery.security.Secrets;
@@ -53,6 +55,13 @@ public final class PersonalTokens implements Authenticator {
   private volatile Map<String, Holder> holdersByDigest;
 
   private final Path revocationFile;
+
+  /** Stored beside the registry's log, so that each backup of that log includes it. */
+  private final FileStamp stamp;
+
+  /** Stored beside {@code file}, for a restore that leaves out the registry's directory. */
+  private final FileStamp fallbackStamp;
+
   private final Set<Long> revokedIds = new LinkedHashSet<>();
   private volatile @Nullable String suspensionCause;
 
@@ -65,6 +74,9 @@ public final class PersonalTokens implements Authenticator {
   public PersonalTokens(Path file) {
     this.file = file;
     revocationFile = file.resolveSibling("revoked-tokens");
+    Path stateDirectory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    stamp = new FileStamp(file, DurableFiles.resolveRegistryDirectory(stateDirectory));
+    fallbackStamp = new FileStamp(file);
     if (Files.exists(revocationFile)) {
       TextFiles.readText(revocationFile)
           .lines()
@@ -74,7 +86,8 @@ public final class PersonalTokens implements Authenticator {
     }
     holdersByDigest = Files.notExists(file) ? Map.of() : omitRevoked(readFile(file), revokedIds);
     try {
-      isRestored = !holdersByDigest.isEmpty() && new FileStamp(file).isFileRestored();
+      isRestored =
+          !holdersByDigest.isEmpty() && (stamp.isSaved() ? stamp : fallbackStamp).isFileRestored();
     } catch (IOException e) {
       isRestored = true;
     }
@@ -225,19 +238,24 @@ public final class PersonalTokens implements Authenticator {
 
   private void saveStamp() {
     try {
-      new FileStamp(file).saveStamp();
+      stamp.saveStamp();
+      fallbackStamp.saveStamp();
     } catch (IOException e) {
       LOGGER.warn("The next start treats {} as restored: {}", file, e.toString());
     }
   }
 
-  private static void writeFile(Path file, String text) {
+  private void writeFile(Path path, String text) {
     try {
-      Secrets.writeSecretFile(file, text);
+      if (path.equals(file) && !isRestored) {
+        stamp.replaceFile(target -> Secrets.writeSecretFile(target, text));
+      } else {
+        Secrets.writeSecretFile(path, text);
+      }
     } catch (IOException exception) {
       throw new PeerQueryException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "cannot write " + file + " (" + exception + "); repair that and repeat the request",
+          "cannot write " + path + " (" + exception + "); repair that and repeat the request",
           exception);
     }
   }

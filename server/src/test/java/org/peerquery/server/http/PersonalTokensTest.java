@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.registry.state.RevokedTokens;
@@ -75,6 +76,21 @@ class PersonalTokensTest {
     assertThat(new PersonalTokens(copiedFile).isRestored()).isTrue();
     new PersonalTokens(copiedFile).resumeTokens();
     assertThat(new PersonalTokens(copiedFile).isRestored()).isFalse();
+  }
+
+  @Test
+  void copyOfOnlyTheTokenFileAndTheRegistryCountsAsRestored(@TempDir Path copy) throws IOException {
+    tokens.createToken("reader");
+    Path registryCopy = Files.createDirectory(copy.resolve("registry"));
+    try (Stream<Path> files =
+        Files.list(Files.createDirectories(file.resolveSibling("registry")))) {
+      for (Path source : files.toList()) {
+        Files.copy(source, registryCopy.resolve(source.getFileName()));
+      }
+    }
+
+    assertThat(new PersonalTokens(Files.copy(file, copy.resolve("tokens.tsv"))).isRestored())
+        .isTrue();
   }
 
   @Test
