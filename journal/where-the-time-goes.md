@@ -20,7 +20,7 @@ Next come the 144 fetches of a query, and the coordinator's 47 ms of routing. [T
 
 | | |
 | --- | --- |
-| Build | 6a31a825 with release number 2, and with the debug log of `PhaseTimer` at the coordinators. [bench/machines](../bench/machines/README.md) has the scripts. |
+| Build | 6a31a825 with release number 2, and with the debug log of `PhaseTimer` at the coordinators. `bench/machines` has the scripts. |
 | Network | `hard` with seed 4901. Each member had 2 GB of SQLite, a snapshot of 2.9 to 4.6 GB and two mirrors. |
 | Machines | Virtual EPYC with one core, 4 GiB and 24 GB of free disk. The 49 coordinators had **two cores and 8 GiB,** which makes 548 cores. The 5 voters and 22 relays are the defaults too. No start-up caches. |
 | Their speed | Generating 2 GB took 69 to 217 s, with a median of 117. Three machines of a rehearsal wrote at least 2.4 GB/s, and read a random page in 0.1 ms. |
