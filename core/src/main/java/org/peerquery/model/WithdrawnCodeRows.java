@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -175,12 +176,27 @@ public final class WithdrawnCodeRows {
   /** Returns {@code earlier} without the code rows that {@code current} lacks, or itself. */
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged layouts.
   public static MappingGraph removeRows(MappingGraph earlier, MappingGraph current) {
+    return removeRows(
+        earlier,
+        (String peer) ->
+            earlier.getLayout(peer) == current.layouts().get(peer)
+                ? earlier.getLayout(peer)
+                : current.layouts().get(RetainedNames.removeSuffixes(peer)));
+  }
+
+  /**
+   * @param currentLayouts gives for each peer of {@code earlier} the layout with the published
+   *     rows, or null if its member has left
+   */
+  @SuppressWarnings("ReferenceEquality") // Versions share their unchanged layouts.
+  public static MappingGraph removeRows(
+      MappingGraph earlier, Function<String, @Nullable Layout> currentLayouts) {
     SortedMap<String, Layout> layouts = new TreeMap<>(earlier.layouts());
     layouts.replaceAll(
-        (peer, layout) ->
-            layout == current.layouts().get(peer)
-                ? layout
-                : removeRows(layout, current.layouts().get(RetainedNames.removeSuffixes(peer))));
+        (peer, layout) -> {
+          Layout current = currentLayouts.apply(peer);
+          return layout == current ? layout : removeRows(layout, current);
+        });
     return replaceLayouts(earlier, layouts, false);
   }
 

@@ -21,7 +21,10 @@ import org.peerquery.model.ValueFunction;
 import org.peerquery.model.Values;
 import org.peerquery.sql.MappingBaseline.BoundMapping;
 
-/** Finds the code rows that the literals of a rule name, and whether those rows have changed. */
+/**
+ * Finds the code rows that the literals of a rule name, and whether those rows have changed. An
+ * output that is computed from a local code column names all rows.
+ */
 final class CodeLiterals {
   private CodeLiterals() {}
 
@@ -49,14 +52,35 @@ final class CodeLiterals {
         changes.add(
             findChangedRow(
                 baseline.source(),
-                new ColumnId(
-                    original.select().from().get(reference.fromIndex()).tableIndex(),
-                    reference.columnIndex()),
+                getColumnId(original, reference),
                 createCodeFilter(condition),
                 current.source()));
       }
     }
+    outputs.stream()
+        .flatMap(CodeLiterals::streamUntranslatedColumns)
+        .map(reference -> getColumnId(original, reference))
+        .filter(column -> baseline.source().getColumn(column).local())
+        .forEach(
+            column ->
+                changes.add(
+                    findChangedRow(baseline.source(), column, _ -> true, current.source())));
     return changes.stream().filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  private static ColumnId getColumnId(Rule rule, Expression.ColumnRef reference) {
+    return new ColumnId(
+        rule.select().from().get(reference.fromIndex()).tableIndex(), reference.columnIndex());
+  }
+
+  /** Omits the arguments of {@code CASE} and {@code MAKE_KEY}, whose values reach no target. */
+  private static Stream<Expression.ColumnRef> streamUntranslatedColumns(Expression output) {
+    return switch (output) {
+      case Expression.ColumnRef reference -> Stream.of(reference);
+      case Expression.Call call when !(call.function() instanceof ValueFunction.CodeList) ->
+          call.arguments().stream().flatMap(CodeLiterals::streamUntranslatedColumns);
+      default -> Stream.empty();
+    };
   }
 
   private static @Nullable String findChangedRow(
@@ -74,31 +98,24 @@ final class CodeLiterals {
       // A view that replaces a table has no foreign keys.
       laterKey = later.findColumn(table.name(), earlier.getColumn(key).name());
     }
-    List<Row> laterRows =
-        laterKey == null ? null : later.tables().get(laterKey.tableIndex()).codeRows();
-    if (laterKey == null || laterRows == null || laterRows.equals(table.codeRows())) {
+    if (laterKey == null) {
       return null;
     }
-    int laterIndex = laterKey.columnIndex();
+    Table laterTable = later.tables().get(laterKey.tableIndex());
+    if (!laterTable.isCodeTable() || laterTable.equals(table)) {
+      return null;
+    }
+    CodeRowMatcher matcher =
+        new CodeRowMatcher(table, key.columnIndex(), laterTable, laterKey.columnIndex());
     for (Row row : Objects.requireNonNull(table.codeRows())) {
       Object code = row.get(key.columnIndex());
-      if (code != null
-          && isNamed.test(Values.formatValue(code))
-          && laterRows.stream()
-              .noneMatch(each -> code.equals(each.get(laterIndex)) && hasSameCells(row, each))) {
+      if (code != null && isNamed.test(Values.formatValue(code)) && !matcher.keepsKey(row)) {
         // The message is stored, so it must not quote a withdrawn row.
-        return "a literal for the column %s would name another row of the code table %s, or none"
+        return "a code in the column %s would name another row of the code table %s, or none"
             .formatted(columnName, table.name());
       }
     }
     return null;
-  }
-
-  /** Ignores added or dropped columns, and their names and order. */
-  private static boolean hasSameCells(Row earlier, Row later) {
-    return earlier.size() <= later.size()
-        ? later.toList().containsAll(earlier.toList())
-        : earlier.toList().containsAll(later.toList());
   }
 
   /** Returns the key of a code table that {@code column} references or is, or null. */

@@ -122,7 +122,16 @@ public final class RetainedLinks {
               graph.preUpgradeMappings(),
               peersWithoutRows,
               graph.membersWithoutLayout()),
-          graph);
+          this::translateCurrentLayout);
+    }
+
+    /**
+     * Returns the current layout of the member behind {@code node}, with the names of that node.
+     */
+    private Layout translateCurrentLayout(String node) {
+      return LayoutRenames.applyRenames(
+          graph.getLayout(RetainedNames.removeSuffixes(node)),
+          Objects.requireNonNull(layouts.get(node)));
     }
 
     /** Finds the fewest ends whose earlier layouts make all rules of {@code broken} fit. */

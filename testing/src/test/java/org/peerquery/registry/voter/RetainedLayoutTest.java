@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.conformance.LocalNetwork;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
@@ -248,6 +251,108 @@ final class RetainedLayoutTest {
     savePeer("b", new CaseFile.Peer(schema + "(1, 'witness'), (3, 'sender')", config));
     assertThat(compileGraph().removeRetainedLinks().brokenMappings())
         .containsOnlyKeys("a_to_b", "equal", "listed", "translated", "own_key");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          (1, 'up', 'down'), (2, 'down', 'up') | label, note         | (1, 'down', 'up'), (2, 'up', 'down')         | true
+          (1, 'up', 'down'), (2, 'down', 'up') | name, converse      | (1, 'down', 'up'), (2, 'up', 'down')         | true
+          (1, 'up', 'down'), (2, 'down', 'up') | name, converse      | (1, 'up', 'down'), (2, 'down', 'up')         | false
+          (1, 'up', 'down'), (2, 'down', 'up') | note, label         | (1, 'down', 'up'), (2, 'up', 'down')         | false
+          (1, 'up', 'x'), (2, 'down', 'x')     | label, note, former | (1, 'down', 'x', 'up'), (2, 'up', 'x', NULL) | true
+          (1, 'up', 'x'), (2, 'down', 'x')     | note, name          | (1, 'x', 'down'), (2, 'x', 'up')             | true
+          (1, 'up', 'x'), (2, 'down', 'x')     | label               | (1, 'up'), (2, 'down')                       | false
+          (1, 'up', NULL), (2, 'down', NULL)   | label, note         | (1, 'up', 'x'), (2, 'down', NULL)            | false
+          (1, 'up', NULL), (2, 'down', NULL)   | label, weight       | (1, 'up', '7'), (2, 'down', '7')             | false
+          (1, 'other', NULL), (2, 'other', 'x')| label, note         | (1, 'other', 'x'), (2, 'other', NULL)        | true
+          """)
+  void codeRowsAreComparedColumnByColumn(
+      String rows, String laterColumns, String laterRows, boolean isBroken) {
+    renameTitle("c", "title");
+    savePeer("b", createRolePeer("label, note", rows));
+    saveMapping(
+        "c", "b_to_c", "INSERT INTO c.item (title) SELECT title FROM b.item WHERE role_id = 1");
+    savePeer("b", createRolePeer(laterColumns, laterRows));
+    assertThat(compileGraph().brokenMappings().containsKey("b_to_c")).isEqualTo(isBroken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CAST(role_id AS TEXT)", "'role ' || role_id"})
+  void renumberedCodeBreaksTheRulesThatPassItsNumber(String output) {
+    renameTitle("c", "title");
+    savePeer("b", createRolePeer("label", "(1, 'sender'), (2, 'addressee')"));
+    saveMapping("c", "b_to_c", "INSERT INTO c.item (title) SELECT " + output + " FROM b.item");
+    savePeer(
+        "d",
+        new CaseFile.Peer("CREATE TABLE role (id INTEGER PRIMARY KEY, label TEXT)", "tables: all"));
+    saveMapping("d", "b_to_d", "INSERT INTO d.role SELECT MAKE_KEY('role', id), label FROM b.role");
+    savePeer("b", createRolePeer("label", "(1, 'sender'), (2, 'addressee'), (3, 'witness')"));
+    assertThat(compileGraph().brokenMappings()).isEmpty();
+    savePeer("b", createRolePeer("label", "(2, 'sender'), (1, 'addressee'), (3, 'witness')"));
+    assertThat(compileGraph().removeRetainedLinks().brokenMappings()).containsOnlyKeys("b_to_c");
+  }
+
+  @Test
+  void renamedColumnOfACodeTableHidesNoOtherMember() {
+    List.of("a", "c").forEach(name -> renameTitle(name, "title"));
+    savePeer("b", createRolePeer("label", "(1, 'sender'), (2, 'secret')"));
+    saveMapping("b", "a_to_b", "INSERT INTO b.item SELECT title, 2 FROM a.item");
+    saveMapping(
+        "c",
+        "b_to_c",
+        "INSERT INTO c.item (title) SELECT r.label FROM b.item i JOIN b.role r ON r.id = i.role_id");
+    String sql = "SELECT title FROM item WHERE title LIKE 's%'";
+    savePeer("b", createRolePeer("name", "(1, 'sender'), (2, 'secret')"));
+    Answer relayed = askForRows("c", sql);
+    assertThat(listFirstCells(relayed)).containsExactly("secret");
+    assertThat(relayed.unreached()).containsOnlyKeys("b");
+
+    savePeer("b", createRolePeer("name", "(1, 'sender')"));
+    Answer answer = askForRows("c", sql);
+    assertThat(answer.rows()).isEmpty();
+    assertThat(answer.unreached()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail("the earlier code rows are gone once their version's retention has ended")
+  void codeRenumberedUnderAnEarlierReleaseBreaksTheRulesThatNameIt() {
+    renameTitle("c", "title");
+    savePeer("b", createRolePeer("label", "(1, 'sender'), (2, 'addressee')"));
+    saveMapping(
+        "c", "b_to_c", "INSERT INTO c.item (title) SELECT title FROM b.item WHERE role_id = 1");
+    peers.put("b", createRolePeer("label", "(2, 'sender'), (1, 'addressee')"));
+    try (LocalNetwork network = openNetwork()) {
+      // Release 1 saved this layout without a SuspensionChange.
+      saveChanges(List.of(new Change.LayoutChange("b", network.getGraph().getLayout("b"))));
+    }
+    assertThat(compileGraph().brokenMappings()).containsKey("b_to_c");
+  }
+
+  @Test
+  @ExpectedToFail("the layouts and mappings are the same as after a rename")
+  void replacedColumnRelaysNoValueOfItsPredecessor() {
+    List.of("a", "b", "c").forEach(name -> renameTitle(name, "title"));
+    List.of(new Link("a", "b", 0), new Link("b", "c", 0)).forEach(this::saveLink);
+    savePeer("b", new CaseFile.Peer("CREATE TABLE item (donor TEXT, year INTEGER)", "tables: all"));
+    titleColumns.put("b", "donor");
+    saveLink(new Link("b", "c", 0));
+    assertThat(askForRows("c", "SELECT title FROM item WHERE title LIKE 'a%'").rows()).isEmpty();
+  }
+
+  /** The code table {@code role} has a key and the text columns in {@code columnNames}. */
+  private static CaseFile.Peer createRolePeer(String columnNames, String rowSql) {
+    return new CaseFile.Peer(
+        """
+        CREATE TABLE role (id INTEGER PRIMARY KEY, %s TEXT);
+        CREATE TABLE item (title TEXT, role_id INTEGER REFERENCES role (id));
+        INSERT INTO role VALUES %s
+        """
+            .formatted(columnNames.replace(",", " TEXT,"), rowSql),
+        "tables: all\ncode_tables: [role]");
   }
 
   @Test
