@@ -185,6 +185,8 @@ public final class WithdrawnCodeRows {
   }
 
   /**
+   * Returns {@code earlier} without the code rows that its current layouts lack, or itself.
+   *
    * @param currentLayouts gives for each peer of {@code earlier} the layout with the published
    *     rows, or null if its member has left
    */

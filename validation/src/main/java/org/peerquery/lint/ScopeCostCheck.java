@@ -75,6 +75,8 @@ final class ScopeCostCheck {
     if (sources.size() <= MAX_UNCHECKED_PEER_COUNT) {
       return false;
     }
+    int upstreamCount =
+        sources.size() < LARGE_REGION_SIZE ? sources.size() : graph.layouts().size();
     // A small region is quick, but can have more goals, because fewer others contain them. So it
     // decides only if the large one times out.
     boolean exceedsNearby =
@@ -82,14 +84,23 @@ final class ScopeCostCheck {
             graph,
             sources.stream().limit(SMALL_REGION_SIZE).toList(),
             readers.stream().limit(SMALL_REGION_SIZE).toList(),
+            upstreamCount,
             deadline);
-    return exceedsLimit(graph, sources, readers, deadline)
+    return exceedsLimit(graph, sources, readers, upstreamCount, deadline)
         || (exceedsNearby && deadline.isExpired());
   }
 
-  /** {@code sources} starts with the mapping's source, and {@code readers} with its target. */
+  /**
+   * {@code sources} starts with the mapping's source, and {@code readers} with its target.
+   *
+   * @param upstreamCount the most peers that {@code sources} could have without a limit
+   */
   private static boolean exceedsLimit(
-      MappingGraph graph, List<String> sources, List<String> readers, Deadline deadline) {
+      MappingGraph graph,
+      List<String> sources,
+      List<String> readers,
+      int upstreamCount,
+      Deadline deadline) {
     GraphIndex index = GraphIndex.getIndex(graph);
     Set<String> peers = new LinkedHashSet<>(sources);
     peers.addAll(readers);
@@ -102,7 +113,8 @@ final class ScopeCostCheck {
                 .flatMap(peer -> index.getIncoming(peer).stream())
                 .filter(each -> peers.contains(each.source()))
                 .toList());
-    return DerivedGoalCounter.exceedsLimit(region, sources.getFirst(), askers, deadline);
+    return DerivedGoalCounter.exceedsLimit(
+        region, sources.getFirst(), askers, (double) sources.size() / upstreamCount, deadline);
   }
 
   private static List<String> listNearestPeers(
