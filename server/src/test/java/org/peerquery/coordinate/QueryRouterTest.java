@@ -6,6 +6,7 @@ import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -459,10 +460,17 @@ final class QueryRouterTest {
     List<Node> ranked = startCoordinators();
     ranked.forEach(node -> node.repliesOnlyOnCancel = true);
     List<CompletableFuture<QueryResponse>> responses =
-        Stream.generate(() -> submitBody(BODY)).limit(12).toList();
-    waitUntil(
-        "all queries are dispatched",
-        () -> ranked.stream().mapToInt(node -> node.deadlines.size()).sum() == 12);
+        new ArrayList<>(Stream.generate(() -> submitBody(BODY)).limit(12).toList());
+    // A coordinator that keeps up with these declines none, and the asker spills from the 33rd on.
+    while (true) {
+      waitUntil(
+          "all queries are dispatched",
+          () -> ranked.stream().mapToInt(node -> node.deadlines.size()).sum() == responses.size());
+      if (responses.size() == 33 || ranked.stream().noneMatch(node -> node.deadlines.isEmpty())) {
+        break;
+      }
+      responses.add(submitBody(BODY));
+    }
     assertThat(ranked).allMatch(node -> !node.deadlines.isEmpty());
     responses.forEach(response -> response.cancel(false));
     waitUntil(
