@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
 import org.peerquery.cluster.ClusterFile;
@@ -209,6 +210,20 @@ class ExportTest {
       assertThat(runCommand("export", LETTER_SQL).exitStatus()).isEqualTo(Main.EXIT_PARTIAL);
     } finally {
       assertThat(moved.toFile().renameTo(database.toFile())).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a cursor holds the page's whole last row, and exceeds the limit of a request")
+  void exportsRowsOfSeveralMegabytes() {
+    commitSql(
+        "halle",
+        "INSERT INTO letter SELECT rowid || hex(zeroblob(1700000)), 1, 'long' FROM letter WHERE rowid <= 3");
+    try {
+      assertThatNoException()
+          .isThrownBy(() -> exportRows("SELECT title FROM letter WHERE sender = 'long'", () -> {}));
+    } finally {
+      commitSql("halle", "DELETE FROM letter WHERE sender = 'long'");
     }
   }
 

@@ -22,6 +22,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.reference.CaseFile;
+import org.peerquery.storage.SqliteFixture;
 
 /**
  * Each round of the cycle between a and b doubles the self-joins of a goal, so no finite plan is
@@ -170,6 +171,18 @@ final class ChaseFallbackTest {
     try (LocalNetwork network = createNetwork(peers, mappings)) {
       assertThat(executeQuery(network, ALL_EDGES, Map.of(), ExecutionLimits.DEFAULT).unreached())
           .isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the overflow of a chase is remembered without the member's state")
+  void peerIsChasedAgainOnceItsTableHasShrunk() throws SQLException {
+    ExecutionLimits limits = new ExecutionLimits(10_000, 16, 2_000, 256, CHAIN_LENGTH - 1);
+    try (LocalNetwork network = createChains(2, 2, CHAIN_LENGTH)) {
+      executeQuery(network, ALL_EDGES, Map.of(), limits);
+      SqliteFixture.executeSql(directory.resolve("peers/c"), "DELETE FROM edge WHERE rowid > 2");
+
+      assertThat(executeQuery(network, ALL_EDGES, Map.of(), limits).unreached()).isEmpty();
     }
   }
 
