@@ -1,6 +1,7 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
@@ -85,6 +86,42 @@ class ServerHierarchyTest extends ServerEngineFixture {
           assertThat(formatRows(runTask(evaluator, task))).hasSameElementsAs(expected);
         }
       }
+    }
+  }
+
+  @Test
+  void parentWithoutAForeignKeyIsReadInTheTypeOfTheKey() throws Exception {
+    // PostgreSQL compares no text with an integer, and so has no such hierarchy.
+    assumeFalse(isPostgres());
+    for (boolean hasTextKey : new boolean[] {true, false}) {
+      String sql =
+          "CREATE TABLE unit (id %s PRIMARY KEY, parent_id %s); INSERT INTO unit VALUES (1, NULL), (2, 1)"
+              .formatted(
+                  hasTextKey ? "VARCHAR(9)" : "INTEGER", hasTextKey ? "INTEGER" : "VARCHAR(9)");
+      for (Catalog catalog :
+          List.of(
+              createCatalog("types_" + hasTextKey, sql, SETTINGS),
+              SqliteFixture.createCatalog(
+                  directory.resolve("sqlite_" + hasTextKey), sql, SETTINGS))) {
+        assertThat(SqliteFixture.scanRows(catalog, 1))
+            .containsExactlyInAnyOrder("[1, 1]", "[2, 2]", "[2, 1]");
+      }
+    }
+  }
+
+  @Test
+  void parentWithoutAForeignKeyMatchesUnderTheCollationOfTheKey() throws Exception {
+    assumeFalse(isPostgres());
+    String sql =
+        "CREATE TABLE unit (id %1$s PRIMARY KEY, parent_id %1$s); INSERT INTO unit VALUES ('A', NULL), ('B', 'a')";
+    for (Catalog catalog :
+        List.of(
+            createCatalog(
+                "collated", sql.formatted("VARCHAR(9) COLLATE utf8mb4_general_ci"), SETTINGS),
+            SqliteFixture.createCatalog(
+                directory.resolve("sqlite"), sql.formatted("TEXT COLLATE NOCASE"), SETTINGS))) {
+      assertThat(SqliteFixture.scanRows(catalog, 1))
+          .containsExactlyInAnyOrder("[A, A]", "[B, B]", "[B, A]");
     }
   }
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
@@ -45,7 +47,7 @@ public final class AncestorCursor implements Cursor {
     this.source = source;
     try (Cursor scan = openScan(session, source)) {
       while (scan.advanceRow()) {
-        Object parent = readCell(scan, source.parentColumn);
+        Object parent = readParent(scan);
         if (parent != null) {
           nodesByKey.computeIfAbsent(parent, _ -> new Node());
         }
@@ -76,9 +78,18 @@ public final class AncestorCursor implements Cursor {
     return source.table.columns().get(column).convertValue(scan.readValue(column));
   }
 
+  /** Returns the parent in the type of the key, which the type of its column can differ from. */
+  private @Nullable Object readParent(Cursor scan) throws SQLException {
+    Object parent = readCell(scan, source.parentColumn);
+    ValueType keyType = source.table.columns().get(source.keyColumn).type();
+    return parent == null || keyType == source.table.columns().get(source.parentColumn).type()
+        ? parent
+        : StoredValues.convertValue(Values.formatValue(parent), keyType);
+  }
+
   private void readNode(Cursor scan, Node node) throws SQLException {
     node.storedKey = scan.readValue(source.keyColumn);
-    Node parent = nodesByKey.get(readCell(scan, source.parentColumn));
+    Node parent = nodesByKey.get(readParent(scan));
     if (parent != null) {
       node.parents.add(parent);
     }

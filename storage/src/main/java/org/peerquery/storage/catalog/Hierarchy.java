@@ -89,6 +89,7 @@ record Hierarchy(TableColumn key, TableColumn parent) {
         settings.types.put(column, type);
       }
     }
+    settings.hierarchies.add(this);
     settings.records.put(view, List.of(view.columns().getFirst().name()));
   }
 }

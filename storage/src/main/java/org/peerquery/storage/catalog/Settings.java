@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class Settings {
   final Map<StoredTable, List<String>> records = new HashMap<>();
   final Map<StoredTable, Name> codeTables = new HashMap<>();
   final Map<StoredTable, String> links = new HashMap<>();
+  final Set<Hierarchy> hierarchies = new LinkedHashSet<>();
   final Set<String> namedTables = new HashSet<>();
   final Set<TableColumn> namedColumns = new HashSet<>();
 

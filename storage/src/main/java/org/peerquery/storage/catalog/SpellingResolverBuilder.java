@@ -66,6 +66,9 @@ final class SpellingResolverBuilder {
         addEdge(child, parts);
       }
     }
+    for (Hierarchy hierarchy : settings.hierarchies) {
+      addImplicitEdge(hierarchy.parent(), hierarchy.key());
+    }
     Set<TableColumn> mappedColumns = new LinkedHashSet<>();
     for (Edge edge : edges) {
       if (!edge.isSettled()) {
@@ -121,6 +124,28 @@ final class SpellingResolverBuilder {
           publisher.canCollide(parent)
               || (publisher.isRespelled(parent) && reader.findCollation(child, parent) == null);
       edges.add(new Edge(child, parent, parts, isSettled, canJoinUnlinked));
+    }
+  }
+
+  /**
+   * Gives the parent column of a hierarchy the spellings of {@code key} although it has no foreign
+   * key. No spelling group has that column, so its SQL looks up no spelling.
+   */
+  private void addImplicitEdge(TableColumn child, TableColumn key) throws SQLException {
+    if (idsByColumn.containsKey(child)
+        && idsByColumn.containsKey(key)
+        && settings.listForeignKeys(child).isEmpty()
+        && settings.findType(child) == ValueType.TEXT
+        && settings.findType(key) == ValueType.TEXT
+        && reader.hasUniqueKey(List.of(key))
+        && reader.equatesSpellings(child, key)) {
+      edges.add(
+          new Edge(
+              child,
+              key,
+              List.of(new KeyPart(child, key)),
+              /* isSettled= */ false,
+              /* canJoinUnlinked= */ false));
     }
   }
 
