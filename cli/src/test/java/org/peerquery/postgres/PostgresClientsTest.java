@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.dispatch.DispatchMode;
@@ -146,6 +147,52 @@ class PostgresClientsTest {
       assertThatThrownBy(query::executeQuery).hasMessageContaining("LocalDateTime");
       query.setString(1, "1993-07-23 10:00:00+00");
       assertThat(query.executeQuery().next()).isTrue();
+    }
+  }
+
+  @Test
+  void textThatLooksLikeADateWithAnOffsetIsUnchanged() throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
+      PreparedStatement query =
+          connection.prepareStatement(
+              "SELECT '2021-03-04 -02' AS literal, ? AS parameter FROM letter WHERE id = 1");
+      query.setString(1, "2021-03-04 -03");
+      assertThat(readCells(query.executeQuery(), "literal", "parameter"))
+          .containsExactly("2021-03-04 -02", "2021-03-04 -03");
+    }
+  }
+
+  @Test
+  void timestampThatTheDriverWritesIntoTheSqlIsNotComparedAsText() throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:" + url + "&preferQueryMode=simple")) {
+      PreparedStatement query =
+          connection.prepareStatement("SELECT id FROM letter WHERE title >= ?");
+      query.setTimestamp(1, Timestamp.valueOf("1993-07-23 10:00:00"));
+      assertThatThrownBy(query::executeQuery).hasMessageContaining("LocalDateTime");
+      String sql = "SELECT id FROM letter WHERE title >= '1993-07-23 10:00:00+00'";
+      assertThat(connection.createStatement().executeQuery(sql).next()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("only the first cast of a string or text parameter follows PostgreSQL")
+  void otherCastOfAConstantHasItsValueInPostgres() throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
+      String sql = "SELECT id FROM letter WHERE id = '01'::text::integer AND id = 0.6::integer";
+      assertThat(connection.createStatement().executeQuery(sql).next()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the JDBC driver sends a date in that form, and without a type too")
+  void untypedTextThatLooksLikeADateWithAnOffsetIsUnchanged() throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:" + url + "&stringtype=unspecified")) {
+      PreparedStatement query =
+          connection.prepareStatement("SELECT ? AS parameter FROM letter WHERE id = 1");
+      query.setString(1, "2021-03-04 -03");
+      assertThat(readCells(query.executeQuery(), "parameter")).containsExactly("2021-03-04 -03");
     }
   }
 

@@ -31,6 +31,10 @@ public enum PostgresType {
 
   private static final LocalDate EPOCH = LocalDate.of(2000, 1, 1);
 
+  /** The JDBC driver sends a {@code java.sql.Date} in this form, without a type. */
+  private static final Pattern DATE_WITH_OFFSET =
+      Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}$");
+
   /** The JDBC driver sends a {@code java.sql.Timestamp} in this form, without a type. */
   private static final Pattern TIMESTAMP_WITH_OFFSET =
       Pattern.compile(
@@ -97,24 +101,37 @@ public enum PostgresType {
         return knownType.decodeBinary(bytes);
       }
       String text = FrontendMessage.decodeText(bytes);
-      // Timestamps are published as text without an offset, so the comparison would miss rows.
-      if (type == null && TIMESTAMP_WITH_OFFSET.matcher(text).matches()) {
-        throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-            "the parameter '%s' is a timestamp with an offset, but timestamps are published as text without one; pass a LocalDateTime, or a parameter of the type text"
-                .formatted(text));
+      if (type == null) {
+        return decodeUntypedText(text);
       }
-      return knownType.parseText(text);
+      // Once a parameter has been described, the JDBC driver declares its dates as text.
+      return type == TEXT ? removeDateOffset(text) : type.parseText(text);
     } catch (IllegalArgumentException | ArithmeticException | BufferUnderflowException _) {
       throw SqlState.INVALID_PARAMETER_VALUE.createError(
           "a parameter is not a finite value of its declared type " + knownType.sqlName);
     }
   }
 
+  /** Returns the text that a parameter of none of these types is compared as. */
+  public static String decodeUntypedText(String text) {
+    // Timestamps are published as text without an offset, so the comparison would miss rows.
+    if (TIMESTAMP_WITH_OFFSET.matcher(text).matches()) {
+      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+          "the parameter '%s' is a timestamp with an offset, but timestamps are published as text without one; pass a LocalDateTime, or a parameter of the type text"
+              .formatted(text));
+    }
+    return removeDateOffset(text);
+  }
+
+  private static String removeDateOffset(String text) {
+    return DATE_WITH_OFFSET.matcher(text).replaceFirst("$1");
+  }
+
   /** Returns the query language's spelling of {@code text}, or null if that is no such value. */
   public @Nullable String findCanonicalText(String text) {
     try {
       Object value =
-          this == DATE ? Values.parseCanonical(ValueType.DATE, text.strip()) : parseText(text);
+          this == DATE ? Values.parseCanonical(ValueType.DATE, removeDateOffset(text.strip())) : parseText(text);
       return value == null
           ? null
           : Values.formatValue(
@@ -155,7 +172,8 @@ public enum PostgresType {
       case BOOL -> parseBoolean(text);
       case INT2, INT4, INT8 -> Long.parseLong(text.strip());
       case FLOAT4, FLOAT8, NUMERIC -> NumericCodec.parseNumeric(text.strip());
-      case TEXT, BPCHAR, VARCHAR, DATE -> text;
+      case DATE -> removeDateOffset(text);
+      case TEXT, BPCHAR, VARCHAR -> text;
     };
   }
 

@@ -1,7 +1,6 @@
 package org.peerquery.postgres.statement;
 
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
@@ -14,10 +13,6 @@ import org.peerquery.sql.CastTypes;
  * gives NULL for any text but the canonical one, where PostgreSQL gives a value or an error.
  */
 final class ConstantSpellings {
-  /** The JDBC driver sends a {@code java.sql.Date} in this form, without a type. */
-  private static final Pattern DATE_WITH_OFFSET =
-      Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}$");
-
   /** An operand in parentheses can follow these. */
   private static final Set<String> OPERAND_KEYWORDS =
       Set.of(
@@ -57,14 +52,26 @@ final class ConstantSpellings {
     }
   }
 
+  /**
+   * Returns the text of the string at {@code index}. In the simple protocol, the JDBC driver writes
+   * a parameter without a type as a string in parentheses of its own.
+   */
+  static String readString(TokenList tokens, int index) {
+    String text = tokens.getToken(index).value();
+    return tokens.hasKeywords(index - 1, "(")
+            && tokens.hasKeywords(index + 1, ")")
+            && !isFunctionName(tokens, index - 2)
+        ? PostgresType.decodeUntypedText(text)
+        : text;
+  }
+
   private static boolean isFunctionName(TokenList tokens, int index) {
     return tokens.getToken(index).isName() && !OPERAND_KEYWORDS.contains(tokens.getKeyword(index));
   }
 
   /** Returns the canonical spelling of {@code text}, or throws {@code errorCode}. */
   static String normalizeSpelling(String text, ValueType castType, ErrorCode errorCode) {
-    String spelling = DATE_WITH_OFFSET.matcher(text).replaceFirst("$1");
-    String canonical = PostgresType.ofValueType(castType).findCanonicalText(spelling);
+    String canonical = PostgresType.ofValueType(castType).findCanonicalText(text);
     if (canonical == null) {
       throw new PeerQueryException(
           errorCode,

@@ -75,7 +75,7 @@ final class NetworkQuery implements Statement {
         case STRING -> {
           String spelling =
               ConstantSpellings.normalizeSpelling(
-                  token.value(),
+                  ConstantSpellings.readString(tokens, index),
                   ConstantSpellings.findCastType(tokens, index),
                   ErrorCode.INVALID_SQL);
           text.append(new Token(token.kind(), spelling, 0, 0).quoteValue("'"));
