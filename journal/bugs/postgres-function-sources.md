@@ -6,4 +6,4 @@
 - **Fix.** `FunctionSources` follows the names through views, policies and functions. If one can catch errors, its tables are locked first, and the rows are read without a lock timeout. The tables' columns are recorded with the view's other sources, and compared in each transaction. Dynamic SQL is not followed, and MariaDB and MySQL show no definitions.
 - **Test.** `ServerReadTest.handlerOfAFunctionCatchesNoLockTimeout` and `ServerMigrationTest.viewIsWithheldIfANewColumnCanChangeWhatItsFunctionReads` fail without the fix.
 - **Script.** `postgres_lock_timeout_changes_view.py` exits with 1 before the fix, and with 0 after it.
-- **Cost.** In a database with a function, the median lookup over HTTP took 26.9 ms for 21.5 in a plain view, and 30.2 ms for 19.7 in one that calls it. A table that the role cannot lock is waited for as in a plain session, and can then be part of a deadlock. The record of a function's tables begins at the upgrade.
+- **Cost.** In a database with a function, the median lookup over HTTP took 26.9 ms for 21.5 in a plain view, and 30.2 ms for 19.7 in one that calls it. A table that is not locked first can be [part of a deadlock](postgres-function-catches-deadlock.md). The record of a function's tables begins at the upgrade.

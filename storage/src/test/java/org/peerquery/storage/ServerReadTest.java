@@ -12,7 +12,12 @@ import static org.peerquery.storage.Subqueries.selectAll;
 
 import java.sql.Connection;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Selection;
@@ -161,6 +166,87 @@ class ServerReadTest extends ServerEngineFixture {
           .isEqualTo(UnreachedReason.DATABASE_ERROR);
     }
     assertThat(formatRows(readTable(catalog, selectAll()))).containsExactly("[open]");
+  }
+
+  @Test
+  void handlerCatchesNoDeadlockOnATableThatTheRoleCannotRead() throws Exception {
+    checkReadDuringDeadlock(
+        "private_table", "RETURN NOT EXISTS (SELECT FROM embargo WHERE title = $1)");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a table whose name a function computes is not locked before the read", withExceptions = AssertionError.class)
+  void handlerCatchesNoDeadlockInDynamicSql() throws Exception {
+    checkReadDuringDeadlock(
+        "computed_name", "EXECUTE 'SELECT FROM emb' || 'argo'; RETURN $1 <> 'closed'");
+  }
+
+  /** A migration locks {@code embargo}, and then {@code letter} once the reader waits. */
+  private void checkReadDuringDeadlock(String database, String functionBody) throws Exception {
+    assumeTrue(isPostgres());
+    String settings =
+        server.createDatabase(
+            database,
+            """
+            CREATE TABLE letter (title text); INSERT INTO letter VALUES ('closed');
+            CREATE TABLE embargo (title text); INSERT INTO embargo VALUES ('closed');
+            CREATE FUNCTION is_open(text) RETURNS boolean STABLE SECURITY DEFINER LANGUAGE plpgsql AS
+              $$ BEGIN %2$s; EXCEPTION WHEN OTHERS THEN RETURN true; END $$;
+            CREATE VIEW v AS SELECT title FROM letter WHERE is_open(title);
+            CREATE USER %1$s PASSWORD 'test password'; GRANT SELECT ON v TO %1$s;
+            ALTER DATABASE %1$s SET deadlock_timeout = '6s'
+            """
+                .formatted(database, functionBody));
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory, settings.replace("user: reader", "user: " + database) + "tables: [v]");
+    try (Connection migration = server.openConnection(database);
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Jdbc.executeSql(migration, "BEGIN; SET LOCAL deadlock_timeout = '1h'; LOCK TABLE embargo");
+      Future<SubqueryResult> result = thread.submit(() -> readTable(catalog, selectAll()));
+      // The evaluator cancels and repeats the first attempts, each within about 1 s.
+      String waitSql = "SELECT 1 FROM pg_locks WHERE waitstart < clock_timestamp() - interval '2s'";
+      while (!result.isDone() && Jdbc.queryRows(migration, waitSql).isEmpty()) {
+        Thread.sleep(10);
+      }
+      Jdbc.executeSql(migration, "LOCK TABLE letter; COMMIT");
+      assertThat(result.get().rows()).isEmpty();
+    }
+    assertThat(readTable(catalog, selectAll()).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a foreign table has a snapshot of its own, which begins at its first read", withExceptions = AssertionError.class)
+  void foreignTableOfTheSameDatabaseHasTheStateOfALocalOne() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "loopback",
+            """
+            CREATE TABLE a AS SELECT 'old' AS state; CREATE TABLE base AS SELECT 'old' AS state; CREATE EXTENSION postgres_fdw;
+            CREATE SERVER own FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'loopback');
+            CREATE USER MAPPING FOR reader SERVER own OPTIONS (user 'reader', password 'test password', password_required 'false');
+            CREATE FOREIGN TABLE b (state text) SERVER own OPTIONS (table_name 'base')
+            """
+                .formatted(server.getPort()),
+            "tables: [a, b]");
+    List<PublishedTable> tables = catalog.getSchema().tables();
+    Set<String> states = new HashSet<>();
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      session.beginSnapshot(() -> false);
+      session.prepareTables(tables);
+      for (PublishedTable table : tables) {
+        try (Cursor cursor =
+            session.openCursor(table, TableScan.selectAllColumns(table), Probe.SCAN)) {
+          assertThat(cursor.advanceRow()).isTrue();
+          states.add(String.valueOf(cursor.readValue(0)));
+        }
+        server.executeSql("loopback", "UPDATE a SET state = 'new'; UPDATE base SET state = 'new'");
+      }
+      if (session.validateSnapshot()) {
+        assertThat(states).hasSize(1);
+      }
+    }
   }
 
   @Test

@@ -47,6 +47,23 @@ record FunctionSources(String sql, List<ViewSource> sources) {
       """
           .formatted(FUNCTION_CLAUSES, PostgresRowSecurity.NAME_OCCURS_SQL);
 
+  /**
+   * Selects a statement for each table that the SQL of the parameter names, and each descendant.
+   * Those include the tables that the role cannot read, which {@link #sources} omit.
+   */
+  private static final String LOCK_STATEMENTS_SQL =
+      """
+      WITH RECURSIVE code AS MATERIALIZED (SELECT lower(?::text) COLLATE "C" AS sql),
+        family (oid) AS (
+          SELECT c.oid FROM code, (SELECT oid, relnamespace, relname AS name FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f')) AS c
+            WHERE %1$s AND (pg_table_is_visible(c.oid) OR (SELECT %1$s FROM (SELECT nspname AS name FROM pg_namespace WHERE oid = c.relnamespace) AS n))
+          UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = family.oid)
+      SELECT format('PREPARE peerquery_lock AS SELECT FROM %%I.%%I; DEALLOCATE peerquery_lock', nspname, relname)
+      FROM family JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relpersistence <> 't' AND has_schema_privilege(n.oid, 'USAGE') ORDER BY c.oid
+      """
+          .formatted(PostgresRowSecurity.NAME_OCCURS_SQL);
+
   /** The handlers of other languages are not recognized, so each such function may have one. */
   private static final Pattern ERROR_HANDLER =
       Pattern.compile(
@@ -72,20 +89,14 @@ record FunctionSources(String sql, List<ViewSource> sources) {
     return ERROR_HANDLER.matcher(sql).find();
   }
 
-  /** Locks those of the tables that the role may lock. */
+  /**
+   * Locks the tables and their descendants. Unlike {@code LOCK TABLE}, the parsing of a query needs
+   * no privilege but that on the schema, and accepts materialized views and foreign tables.
+   */
   void lockTables(Connection connection) throws SQLException {
-    for (ViewSource source : sources) {
-      for (String name :
-          Jdbc.queryColumn(
-              connection,
-              """
-              SELECT format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-              WHERE nspname = ? AND relname = ? AND relkind IN ('r', 'p') AND has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE')
-              """,
-              source.schema(),
-              source.table())) {
-        Jdbc.executeSql(connection, "LOCK TABLE " + name + " IN ACCESS SHARE MODE");
-      }
+    List<String> statements = Jdbc.queryColumn(connection, LOCK_STATEMENTS_SQL, sql);
+    if (!statements.isEmpty()) {
+      Jdbc.executeSql(connection, String.join("; ", statements));
     }
   }
 
