@@ -20,7 +20,7 @@ With 800 members that refresh hourly, the data version changes every 4.5 s, and 
 the snapshot of every member. The client deletes the rows of a member whose snapshot has changed, and reads it again. After a round without a change, all rows are those of that round's data version.
 After a join across peers, no row belongs to one member, so all are read again; at that rate of publishes such an export can fail.
 
-A live member cannot hold a transaction for minutes. It is read in several states, and the export warns if their ids differ.
+A live member cannot hold a transaction for minutes. It is read in several states, and the export [reads it again](bugs/export-mixes-live-states.md) if their ids differ.
 
 ## Subsumption on disk
 

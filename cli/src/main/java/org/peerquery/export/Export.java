@@ -144,7 +144,7 @@ public final class Export implements AutoCloseable {
     peers.addAll(changedLivePeers);
     peers.forEach(peer -> failures.putIfAbsent(peer, "database_error"));
     warnings.add(
-        "the live members %s committed during each attempt to read them, so the rows that changed meanwhile are missing; retry later, or ask them to set 'publish: snapshot'"
+        "the live members %s committed during each attempt to read them, or cannot show that they did not, as for MySQL and for the views of a server; any row that changed meanwhile is missing; raise --page-rows, retry later, or ask them to set 'publish: snapshot'"
             .formatted(changedLivePeers));
   }
 
