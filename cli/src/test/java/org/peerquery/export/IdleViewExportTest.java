@@ -30,7 +30,8 @@ class IdleViewExportTest {
           server.createDatabase(
               "archive", "CREATE VIEW letter AS SELECT year FROM generate_series(1, 5) AS year");
       Map<String, CaseFile.Peer> peers =
-          Map.of("bonn", new CaseFile.Peer("CREATE TABLE unused (n INT)", settings + "tables: all"));
+          Map.of(
+              "bonn", new CaseFile.Peer("CREATE TABLE unused (n INT)", settings + "tables: all"));
       NetworkDirectory network =
           new CaseFile("export", null, new TreeMap<>(peers), new TreeMap<>(), List.of())
               .writeNetwork(directory.resolve("network"));

@@ -175,7 +175,9 @@ class ServerReadTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a table whose name a function computes is not locked before the read", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a table whose name a function computes is not locked before the read",
+      withExceptions = AssertionError.class)
   void handlerCatchesNoDeadlockInDynamicSql() throws Exception {
     checkReadDuringDeadlock(
         "computed_name", "EXECUTE 'SELECT FROM emb' || 'argo'; RETURN $1 <> 'closed'");
@@ -216,7 +218,9 @@ class ServerReadTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a foreign table has a snapshot of its own, which begins at its first read", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a foreign table has a snapshot of its own, which begins at its first read",
+      withExceptions = AssertionError.class)
   void foreignTableOfTheSameDatabaseHasTheStateOfALocalOne() throws Exception {
     assumeTrue(isPostgres());
     Catalog catalog =

@@ -131,7 +131,9 @@ public enum PostgresType {
   public @Nullable String findCanonicalText(String text) {
     try {
       Object value =
-          this == DATE ? Values.parseCanonical(ValueType.DATE, removeDateOffset(text.strip())) : parseText(text);
+          this == DATE
+              ? Values.parseCanonical(ValueType.DATE, removeDateOffset(text.strip()))
+              : parseText(text);
       return value == null
           ? null
           : Values.formatValue(
