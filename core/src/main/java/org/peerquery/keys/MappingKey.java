@@ -2,7 +2,6 @@ package org.peerquery.keys;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
@@ -16,7 +15,7 @@ public final class MappingKey {
   private final boolean ambiguous;
   private final boolean declaredByValue;
   private final List<List<KeyUse>> groups;
-  private final @Nullable MappingKey rowKey;
+  private final List<MappingKey> rowKeys;
 
   MappingKey(
       String label,
@@ -25,7 +24,7 @@ public final class MappingKey {
       boolean ambiguous,
       boolean declaredByValue,
       List<List<KeyUse>> groups) {
-    this(label, description, clause, ambiguous, declaredByValue, groups, null);
+    this(label, description, clause, ambiguous, declaredByValue, groups, List.of());
   }
 
   private MappingKey(
@@ -35,8 +34,8 @@ public final class MappingKey {
       boolean ambiguous,
       boolean declaredByValue,
       List<List<KeyUse>> groups,
-      @Nullable MappingKey rowKey) {
-    this.rowKey = rowKey;
+      List<MappingKey> rowKeys) {
+    this.rowKeys = rowKeys;
     this.label = label;
     this.description = description;
     this.clause = clause;
@@ -135,20 +134,20 @@ public final class MappingKey {
   }
 
   /**
-   * Returns the key of those uses that split one source row, if this key has clause 4 only because
-   * other uses refer to that row by value. Otherwise returns null.
+   * Returns a key for each group of uses that splits one source row, if this key has clause 4 only
+   * because other uses refer to that row by value.
    */
-  public @Nullable MappingKey getRowKey() {
-    return rowKey;
+  public List<MappingKey> getRowKeys() {
+    return rowKeys;
   }
 
-  /** Returns the {@link #getRowKey row key}, or else this key. */
+  /** Returns the first of the {@link #getRowKeys row keys}, or else this key. */
   public MappingKey getRowKeyOrSelf() {
-    return rowKey == null ? this : rowKey;
+    return rowKeys.isEmpty() ? this : rowKeys.getFirst();
   }
 
-  MappingKey withRowKey(@Nullable MappingKey key) {
-    return new MappingKey(label, description, clause, ambiguous, declaredByValue, groups, key);
+  MappingKey withRowKeys(List<MappingKey> keys) {
+    return new MappingKey(label, description, clause, ambiguous, declaredByValue, groups, keys);
   }
 
   /** Returns whether it has clause 2 or 3, and so keeps apart stored rows with one value. */
@@ -167,6 +166,6 @@ public final class MappingKey {
         KeyUse.groupBySignature(
             KeyUse.unifyTypes(
                 Stream.concat(getUses().stream(), uses.stream()).toList(), targetLayout)),
-        rowKey);
+        rowKeys);
   }
 }

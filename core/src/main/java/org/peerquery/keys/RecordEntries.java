@@ -1,9 +1,9 @@
 package org.peerquery.keys;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
@@ -61,9 +61,20 @@ public final class RecordEntries {
     return Optional.empty();
   }
 
-  /** Finds the row whose primary key is joined to all columns of the key. */
+  /**
+   * Finds the row whose primary key is joined to all columns of the key. A shared key beside other
+   * values of its own row names no such row, since letters can have their box as their key.
+   */
   private Optional<Integer> findByForeignKey() {
     List<Expression> columns = Expressions.listReferences(keyArguments);
+    if (columns.stream()
+        .anyMatch(
+            each ->
+                each instanceof ColumnRef column
+                    && !sourceLayout.getColumn(locateColumn(column)).local()
+                    && countValues(column.fromIndex()) > 0)) {
+      return Optional.empty();
+    }
     List<Integer> determined = listDeterminedEntries(columns);
     return listRequiredEntries().stream()
         .filter(determined::contains)
@@ -75,40 +86,65 @@ public final class RecordEntries {
   }
 
   /**
-   * Finds the only row that the key reads, if the rule also writes other columns of it. A row that
-   * another written row refers to only groups those, as a fonds does.
+   * Finds the only row that the key reads, if no other row gives the target more values. A row that
+   * another written row refers to only groups those, as a fonds does. A key that is itself joined
+   * to another row can stand for either row.
    */
   private Optional<Integer> findBySharedColumn() {
     List<Integer> keyIndexes = Expressions.listFromIndexes(keyArguments);
     if (keyIndexes.size() != 1 || !listRequiredEntries().containsAll(keyIndexes)) {
       return Optional.empty();
     }
-    List<Expression> values = new ArrayList<>(Expressions.listReferences(select.outputs()));
-    values.removeAll(Expressions.listReferences(keyArguments));
-    List<Integer> writtenIndexes = Expressions.listFromIndexes(values);
+    List<Integer> joinedIndexes =
+        Expressions.listFromIndexes(
+            List.copyOf(
+                RowDependencies.collectEqualColumns(
+                    Expressions.listReferences(keyArguments), select)));
     return Optional.of(keyIndexes.getFirst())
-        .filter(writtenIndexes::contains)
+        .filter(keyIndex -> countValues(keyIndex) > 0 && hasMostValues(keyIndex))
         .filter(
             keyIndex ->
-                writtenIndexes.stream()
-                    .filter(index -> !index.equals(keyIndex))
+                listEntries().stream()
+                    .filter(index -> !index.equals(keyIndex) && countValues(index) > 0)
                     .noneMatch(
                         index ->
-                            listDeterminedEntries(List.of(new Expression.WholeRow(index)))
-                                .contains(keyIndex)));
+                            joinedIndexes.contains(index)
+                                || listDeterminedEntries(List.of(new Expression.WholeRow(index)))
+                                    .contains(keyIndex)));
   }
 
-  /** Finds the only table with the name of the target, for a rule that writes no key. */
+  /**
+   * Finds the only table with the name of the target, for a rule that writes no key and no more
+   * values of another table.
+   */
   private Optional<Integer> findByName() {
     List<Integer> indexes =
         listRequiredEntries().stream()
             .filter(index -> getTable(index).name().equalsIgnoreCase(targetTable.name()))
             .toList();
     return indexes.size() == 1
+            && hasMostValues(indexes.getFirst())
             && Expressions.listReferences(keyArguments).isEmpty()
             && select.outputs().stream().noneMatch(Expression.MakeKey.class::isInstance)
         ? Optional.of(indexes.getFirst())
         : Optional.empty();
+  }
+
+  /** Returns the number of columns of {@code fromIndex} that the rule writes beside the key. */
+  private long countValues(int fromIndex) {
+    List<Expression> keyReferences = Expressions.listReferences(keyArguments);
+    return Expressions.listReferences(select.outputs()).stream()
+        .filter(each -> Expressions.getFromIndex(each) == fromIndex && !keyReferences.contains(each))
+        .distinct()
+        .count();
+  }
+
+  private boolean hasMostValues(int fromIndex) {
+    return listEntries().stream().allMatch(index -> countValues(index) <= countValues(fromIndex));
+  }
+
+  private ColumnId locateColumn(ColumnRef column) {
+    return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
   }
 
   private List<Integer> listDeterminedEntries(List<Expression> references) {

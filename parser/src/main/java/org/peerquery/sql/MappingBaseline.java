@@ -185,7 +185,7 @@ final class MappingBaseline {
     // Once a rule that split the row is broken, the remaining ones join the same rows by value.
     boolean hasLostRowKey =
         original != null
-            && original.key().getRowKey() != null
+            && !original.key().getRowKeys().isEmpty()
             && getClause(current) == KeyClause.VALUE
             && !original.outputs().stream()
                 .allMatch(output -> fittingIndexes.contains(output.ruleIndex()));

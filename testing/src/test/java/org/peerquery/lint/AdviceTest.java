@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Deadline;
@@ -129,6 +130,30 @@ final class AdviceTest {
     assertAccepted("a_to_b", stored + "INSERT INTO b.letter SELECT title, NULL FROM a.letter");
     assertThat(queryValues("b", "SELECT title FROM letter WHERE language = 'de'")).isEmpty();
     assertThat(queryValues("b", "SELECT title FROM letter WHERE language = 'fr'")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "language <> 'und' | 1",
+        "language = 'fr' | 1",
+        "language IN ('de', 'fr') | 1",
+        "language = 'de' OR title = 'A' | 1",
+        "language = 'de' | 0",
+        "language IN ('de') | 0"
+      })
+  void refusesARelayRuleUnlessTheOtherRuleAdmitsOnlyTheDefault(String condition, int errorCount) {
+    String table = "CREATE TABLE letter (title TEXT, language TEXT)";
+    addPeer("a", table, "");
+    addPeer("b", table, "defaults: {letter.language: de}");
+    String rules =
+        """
+        INSERT INTO b.letter SELECT title, language FROM ONLY a.letter WHERE %s;
+        INSERT INTO b.letter (title) SELECT title FROM a.letter""";
+    assertThat(saveMapping("a_to_b", rules.formatted(condition)).errors())
+        .hasSize(errorCount)
+        .allMatch(error -> error.kind() == Finding.Kind.WRONG_DEFAULT);
   }
 
   @Test

@@ -76,9 +76,17 @@ final class DefaultCheck {
     return found;
   }
 
-  /** Returns whether an output can be another value than {@code value}, with no filter on it. */
+  /**
+   * Returns whether an output can be another value than {@code value}. Any filter on the columns of
+   * a computed output is assumed to exclude the other values.
+   */
   private static boolean canDiffer(Select select, int outputIndex, @Nullable Object value) {
     Expression output = select.outputs().get(outputIndex);
+    if (output instanceof Expression.ColumnRef) {
+      return Conditions.listConjuncts(select).stream()
+          .filter(conjunct -> Conditions.listOperands(conjunct).contains(output))
+          .noneMatch(conjunct -> admitsOnlyValue(conjunct, value));
+    }
     return !output.equals(Expression.NULL)
         && !output.equals(new Expression.Literal(value))
         && Conditions.listComparisons(select).stream()
@@ -88,6 +96,15 @@ final class DefaultCheck {
                     Collections.disjoint(
                         Expressions.listColumns(Conditions.listOperands(comparison)),
                         Expressions.listColumns(List.of(output))));
+  }
+
+  private static boolean admitsOnlyValue(Condition conjunct, @Nullable Object value) {
+    return switch (conjunct) {
+      case Condition.In in -> in.values().stream().allMatch(each -> each.equals(value));
+      case Condition.Compare compare ->
+          compare.operator() == Condition.ComparisonOperator.EQUAL && compare.value().equals(value);
+      default -> false;
+    };
   }
 
   /** Returns whether {@code rule} yields a part of each stored row's result under {@code other}. */

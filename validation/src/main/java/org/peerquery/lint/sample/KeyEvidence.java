@@ -253,8 +253,10 @@ final class KeyEvidence {
   /** Finds the keys of clause 2 whose values repeat in the source. */
   private void findDuplicatedKeys() {
     Layout target = graph.getLayout(mapping.target());
-    for (MappingKey classified : KeyClassifier.classifyKeys(mapping, layout, target)) {
-      MappingKey key = classified.getRowKeyOrSelf();
+    for (MappingKey key :
+        KeyClassifier.classifyKeys(mapping, layout, target).stream()
+            .flatMap(each -> Stream.concat(Stream.of(each), each.getRowKeys().stream()))
+            .toList()) {
       if (key.getClause() == KeyClause.ROW) {
         key.getUses().stream()
             .filter(use -> use.isParent(target))
