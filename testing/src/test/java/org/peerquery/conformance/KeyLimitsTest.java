@@ -109,6 +109,27 @@ final class KeyLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the rule has the shape of one that starts from a fonds", withExceptions = AssertionError.class)
+  void identifierWithAsManyValuesDoesNotTakeTheRecordOfItsLetter() {
+    addPeer(
+        "a",
+        """
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE mark (letter_id INTEGER REFERENCES letter, mark TEXT, kind TEXT);
+        INSERT INTO letter VALUES (1, 'A');
+        INSERT INTO mark VALUES (1, 'M1', 'new')""",
+        "");
+    addPeer(
+        "b",
+        "CREATE TABLE item (code TEXT PRIMARY KEY, title TEXT, remark TEXT)",
+        "peer_scoped: [item.code]");
+    mappings.put(
+        "a_to_b",
+        "INSERT INTO b.item SELECT x.mark, l.title, x.kind FROM a.letter l JOIN a.mark x ON x.letter_id = l.id");
+    assertThat(queryValues("b", "SELECT RECORD_ID(t) FROM item t")).containsExactly("a/letter/1");
+  }
+
+  @Test
   void partOfACompositeKeyJoinsByValueBesideAForeignKeyRule() {
     addPeer(
         "b",
