@@ -134,7 +134,8 @@ public final class RecordEntries {
   private long countValues(int fromIndex) {
     List<Expression> keyReferences = Expressions.listReferences(keyArguments);
     return Expressions.listReferences(select.outputs()).stream()
-        .filter(each -> Expressions.getFromIndex(each) == fromIndex && !keyReferences.contains(each))
+        .filter(
+            each -> Expressions.getFromIndex(each) == fromIndex && !keyReferences.contains(each))
         .distinct()
         .count();
   }

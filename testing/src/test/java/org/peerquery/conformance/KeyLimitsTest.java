@@ -109,7 +109,9 @@ final class KeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the rule has the shape of one that starts from a fonds", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the rule has the shape of one that starts from a fonds",
+      withExceptions = AssertionError.class)
   void identifierWithAsManyValuesDoesNotTakeTheRecordOfItsLetter() {
     addPeer(
         "a",
@@ -192,7 +194,9 @@ final class KeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a records entry declares that the rows with one value are one record", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a records entry declares that the rows with one value are one record",
+      withExceptions = AssertionError.class)
   void lettersWithOneValueInARecordsEntryKeepTheirSenders() {
     addPeer("a", BOX_SHEET, "");
     addPeer(
@@ -208,7 +212,9 @@ final class KeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a mapping cannot tell two parts of one letter from two letters with one id", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a mapping cannot tell two parts of one letter from two letters with one id",
+      withExceptions = AssertionError.class)
   void partialRowsWithOneIdAreReunitedBesideAForeignKeyRule() {
     addPeer(
         "a",
@@ -226,7 +232,9 @@ final class KeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the same rules link a person's letters and books by the person's name", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the same rules link a person's letters and books by the person's name",
+      withExceptions = AssertionError.class)
   void keyFromABoxIsAmbiguousIfItsChildRowsHaveIds() {
     String schema =
         """
