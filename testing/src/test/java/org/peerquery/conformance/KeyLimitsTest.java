@@ -104,7 +104,7 @@ final class KeyLimitsTest {
         CREATE TABLE unit (title TEXT, place TEXT, holder TEXT)""",
         "peer_scoped: [item.code]");
     mappings.put("a_to_b", "SET KEYS BY ROW; INSERT INTO b." + rule);
-    assertThat(queryValues("b", "SELECT RECORD_ID(t) FROM " + rule.split(" ")[0] + " t"))
+    assertThat(queryValues("b", "SELECT RECORD_ID(t) FROM " + rule.split(" ", 2)[0] + " t"))
         .containsExactlyInAnyOrder("a/letter/1", "a/letter/2");
   }
 
