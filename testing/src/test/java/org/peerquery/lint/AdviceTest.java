@@ -149,8 +149,9 @@ final class AdviceTest {
     String rules =
         """
         INSERT INTO b.letter SELECT title, language FROM ONLY a.letter WHERE %s;
-        INSERT INTO b.letter (title) SELECT title FROM a.letter""";
-    assertThat(saveMapping("a_to_b", rules.formatted(condition)).errors())
+        INSERT INTO b.letter (title) SELECT title FROM a.letter"""
+            .formatted(condition);
+    assertThat(saveMapping("a_to_b", rules).errors())
         .hasSize(errorCount)
         .allMatch(error -> error.kind() == Finding.Kind.WRONG_DEFAULT);
   }
