@@ -49,8 +49,8 @@ public sealed interface Condition {
    * {@code SEARCH}. It occurs only as a conjunct of a query's {@code WHERE}.
    *
    * @param records the record columns by which other rows count for the tested one: that of the
-   *     first table in {@link Mode#RECORD}, those of the operands' tables if an exclusion needs
-   *     them, and else none
+   *     first table in {@link Mode#RECORD}, those of the operands' tables and the tables between
+   *     them if an exclusion needs them, and else none
    * @param distinguishingCells the further columns that tell apart the rows of one record
    */
   record Search(

@@ -75,11 +75,6 @@ public final class SearchScopes {
 
   /** Selects {@code outputs} from their tables and from those that connect them. */
   private static Select createScope(Select branch, List<Expression> outputs) {
-    List<Condition> links = new ArrayList<>(Conditions.listConjuncts(branch.where()));
-    branch.from().stream()
-        .filter(entry -> !entry.optional())
-        .forEach(entry -> links.addAll(Conditions.listConjuncts(entry.on())));
-    links.removeIf(conjunct -> !isLink(conjunct));
     List<Integer> readIndexes = Expressions.listFromIndexes(outputs);
     if (readIndexes.size() == 1) {
       int tableIndex = branch.from().get(readIndexes.getFirst()).tableIndex();
@@ -89,16 +84,9 @@ public final class SearchScopes {
           Expressions.renameEntries(outputs, _ -> 0),
           branch.storedOnly());
     }
-    List<Integer> kept = new ArrayList<>(IntStream.range(0, branch.from().size()).boxed().toList());
-    for (int previousCount = -1; previousCount != kept.size(); ) {
-      previousCount = kept.size();
-      for (Integer index : List.copyOf(kept)) {
-        if (!readIndexes.contains(index) && !connectsEntries(branch, index, kept, links)) {
-          kept.remove(/* element */ index);
-          links.removeIf(link -> listFromIndexes(link).contains(index));
-        }
-      }
-    }
+    List<Integer> kept = listConnectedEntries(branch, readIndexes);
+    List<Condition> links = listLinks(branch);
+    links.removeIf(link -> !kept.containsAll(listFromIndexes(link)));
     List<Select.From> from = new ArrayList<>();
     for (int index : kept) {
       Select.From entry = branch.from().get(index);
@@ -114,6 +102,31 @@ public final class SearchScopes {
         renameEntries(new Condition.And(links), kept::indexOf),
         Expressions.renameEntries(outputs, kept::indexOf),
         branch.storedOnly());
+  }
+
+  /** Lists the entries of {@code FROM} at {@code readIndexes}, and those that connect them. */
+  public static List<Integer> listConnectedEntries(Select branch, List<Integer> readIndexes) {
+    List<Condition> links = listLinks(branch);
+    List<Integer> kept = new ArrayList<>(IntStream.range(0, branch.from().size()).boxed().toList());
+    for (int previousCount = -1; previousCount != kept.size(); ) {
+      previousCount = kept.size();
+      for (Integer index : List.copyOf(kept)) {
+        if (!readIndexes.contains(index) && !connectsEntries(branch, index, kept, links)) {
+          kept.remove(/* element */ index);
+          links.removeIf(link -> listFromIndexes(link).contains(index));
+        }
+      }
+    }
+    return kept;
+  }
+
+  private static List<Condition> listLinks(Select branch) {
+    List<Condition> links = new ArrayList<>(Conditions.listConjuncts(branch.where()));
+    branch.from().stream()
+        .filter(entry -> !entry.optional())
+        .forEach(entry -> links.addAll(Conditions.listConjuncts(entry.on())));
+    links.removeIf(conjunct -> !isLink(conjunct));
+    return links;
   }
 
   /** Returns whether {@code conjunct} equates columns of different tables. */

@@ -78,6 +78,6 @@ final class BranchBinder {
   }
 
   Select createSelect(List<Expression> outputs) {
-    return new Select(from, where, outputs, storedOnly);
+    return SearchJoins.addJoinRecords(new Select(from, where, outputs, storedOnly), scope);
   }
 }

@@ -121,7 +121,16 @@ final class SearchMatcher {
             column, !leftParts[0].equals(rightParts[0]) || leftParts[1].equals(rightParts[1]));
       }
     }
-    return !columns.get(recordStart, recordEnd).isEmpty()
+    List<@Nullable Object> sharedRecords = new ArrayList<>();
+    columns.stream()
+        .filter(column -> column >= recordStart && column < recordEnd)
+        .forEach(column -> sharedRecords.add(key.get(column)));
+    for (int column = recordEnd; column < key.size(); column++) {
+      if (sharedRecords.contains(key.get(column)) || sharedRecords.contains(other.get(column))) {
+        columns.clear(column);
+      }
+    }
+    return !sharedRecords.isEmpty()
         && Rows.projectRow(key, columns).equals(Rows.projectRow(other, columns));
   }
 

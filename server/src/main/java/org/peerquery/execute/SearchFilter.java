@@ -166,22 +166,31 @@ final class SearchFilter {
     return indexes;
   }
 
-  /** Returns whether the keys have the same record in some table, and no conflicting cell. */
+  /**
+   * Returns whether the keys have the same record in some table, and no conflicting cell. A cell
+   * with such a record conflicts with none, since a flat layout gives one record to all tables.
+   */
   private boolean isCopy(Row key, Row witness) {
-    boolean sharesRecord = false;
+    List<Object> sharedRecords = new ArrayList<>();
+    for (int index = test.cellCount(); test.isRecordIndex(index); index++) {
+      Object record = key.get(index);
+      if (record != null && record.equals(witness.get(index))) {
+        sharedRecords.add(record);
+      }
+    }
     for (int index = 0; index < key.size(); index++) {
       Object cell = key.get(index);
       Object other = witness.get(index);
-      if (cell != null && other != null) {
-        if (cell.equals(other)) {
-          sharesRecord |= test.isRecordIndex(index);
-        } else if (!test.isRecordIndex(index)
-            || areDistinctRecords((String) cell, (String) other)) {
-          return false;
-        }
+      if (cell != null
+          && other != null
+          && !cell.equals(other)
+          && (test.isRecordIndex(index)
+              ? areDistinctRecords((String) cell, (String) other)
+              : !sharedRecords.contains(cell) && !sharedRecords.contains(other))) {
+        return false;
       }
     }
-    return sharesRecord;
+    return !sharedRecords.isEmpty();
   }
 
   /**

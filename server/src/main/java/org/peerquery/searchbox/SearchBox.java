@@ -43,8 +43,12 @@ public final class SearchBox {
 
   private final List<TableSearch> tables = new ArrayList<>();
 
-  /** Throws {@code INVALID_CONFIGURATION} if {@code settings} do not fit {@code layout}. */
-  public SearchBox(Layout layout, SearchBoxSettings settings) {
+  /**
+   * Throws {@code INVALID_CONFIGURATION} if {@code settings} do not fit {@code layout}.
+   *
+   * @param allowsRecordSearch whether the coordinators accept the third argument of {@code SEARCH}
+   */
+  public SearchBox(Layout layout, SearchBoxSettings settings, boolean allowsRecordSearch) {
     List<FieldFinder> finders = listMainTables(layout, settings.table());
     FieldFinder best =
         finders.stream()
@@ -55,13 +59,13 @@ public final class SearchBox {
                         settings.table() == null
                             ? "no published table has a shared text column"
                             : "no published table is named '" + settings.table() + "'"));
-    tables.add(new TableSearch(layout, best, settings));
+    tables.add(new TableSearch(layout, best, settings, allowsRecordSearch));
     // The other settings name the aliases of one table.
     if (settings.columns().isEmpty() && settings.where() == null && isImportedTable(best)) {
       finders.stream()
           .filter(finder -> !finder.equals(best) && isImportedTable(finder))
           .filter(finder -> listColumnTypes(finder).equals(listColumnTypes(best)))
-          .map(finder -> new TableSearch(layout, finder, settings))
+          .map(finder -> new TableSearch(layout, finder, settings, allowsRecordSearch))
           .filter(table -> listOutputShape(table).equals(listOutputShape(tables.getFirst())))
           .forEach(tables::add);
     }

@@ -37,6 +37,7 @@ final class TableSearch {
   /** The joined tables that {@link #where} reads. */
   private final List<JoinedTable> restrictedTables;
 
+  private final boolean searchesRecords;
   private final List<Field> searched;
   private final List<Field> outputs;
 
@@ -45,7 +46,8 @@ final class TableSearch {
 
   private final Map<String, Field> facets = new LinkedHashMap<>();
 
-  TableSearch(Layout layout, FieldFinder finder, SearchBoxSettings settings) {
+  TableSearch(
+      Layout layout, FieldFinder finder, SearchBoxSettings settings, boolean allowsRecordSearch) {
     main = finder.getMain();
     where = settings.where();
     // The condition names one alias, so it could not hide both a record and its ancestors.
@@ -74,6 +76,7 @@ final class TableSearch {
             .distinct()
             .toList();
     restrictedTables = listJoinedTables(outputs).stream().filter(this::isReadByCondition).toList();
+    searchesRecords = allowsRecordSearch && searched.stream().noneMatch(this::escapesCondition);
     List<Person> shownPersons = finder.listPersons();
     List<Person> pickedPersons =
         restrictedTables.isEmpty()
@@ -87,6 +90,17 @@ final class TableSearch {
         persons.add(pickedPersons.get(index));
       }
     }
+  }
+
+  /**
+   * Returns whether a search of records would find words of {@code field} in rows that {@link
+   * #where} hides. It obeys only the {@code ON} of the last restricted table.
+   */
+  private boolean escapesCondition(Field field) {
+    List<JoinedTable> path = field.table().listPath();
+    return restrictedTables.stream()
+            .anyMatch(table -> !Collections.disjoint(table.listPath(), path))
+        && !path.contains(restrictedTables.getLast());
   }
 
   /** Looks for the alias, and for each column without a qualifier that the main table lacks. */
@@ -103,7 +117,9 @@ final class TableSearch {
             .map(Pattern::quote)
             .collect(Collectors.joining("|"));
     return where != null
-        && Pattern.compile("(?iU)(?<!\\w|\\.|\\.\")(?:" + names + ")(?!\\w)").matcher(where).find();
+        && Pattern.compile("(?iU)(?<!\\w|\\.|\\.\")(?:" + names + ")(?!\\w)")
+            .matcher(where.replaceAll("'[^']*'", "''"))
+            .find();
   }
 
   List<Field> getSearched() {
@@ -230,7 +246,7 @@ final class TableSearch {
   }
 
   private Clause createRecordSearch(String text) {
-    return createSearch(searched, text, ", " + quoteName(main.alias()));
+    return createSearch(searched, text, searchesRecords ? ", " + quoteName(main.alias()) : "");
   }
 
   private static Clause createSearch(List<Field> fields, String text, String recordArgument) {

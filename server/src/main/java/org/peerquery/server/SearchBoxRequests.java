@@ -13,16 +13,27 @@ import org.peerquery.searchbox.SearchBox;
 import org.peerquery.server.http.ApiCall;
 import org.peerquery.server.http.ApiResponse;
 import org.peerquery.storage.config.SearchBoxSettings;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Releases;
+import org.peerquery.transport.Role;
 
 /** Reads the parameters of the search box's endpoints. Thread-safe. */
 final class SearchBoxRequests {
-  private record CachedBox(Layout layout, SearchBox box) {}
+  /** The first release whose coordinators accept the third argument of {@code SEARCH}. */
+  private static final int RECORD_SEARCH_RELEASE = 2;
+
+  private record CachedBox(Layout layout, boolean allowsRecordSearch, SearchBox box) {}
 
   private final Supplier<Layout> layoutSupplier;
+  private final Supplier<List<Member>> memberSupplier;
   private final SearchBoxSettings settings;
   private volatile @Nullable CachedBox cached;
 
-  SearchBoxRequests(Supplier<Layout> layoutSupplier, SearchBoxSettings settings) {
+  SearchBoxRequests(
+      Supplier<Layout> layoutSupplier,
+      Supplier<List<Member>> memberSupplier,
+      SearchBoxSettings settings) {
+    this.memberSupplier = memberSupplier;
     this.layoutSupplier = layoutSupplier;
     this.settings = settings;
   }
@@ -35,11 +46,23 @@ final class SearchBoxRequests {
   SearchBox getBox() {
     Layout layout = layoutSupplier.get();
     CachedBox current = cached;
-    if (current == null || !current.layout.equals(layout)) {
-      current = new CachedBox(layout, new SearchBox(layout, settings));
+    boolean allowsRecordSearch = allowsRecordSearch(memberSupplier.get());
+    if (current == null
+        || !current.layout.equals(layout)
+        || current.allowsRecordSearch != allowsRecordSearch) {
+      current =
+          new CachedBox(
+              layout, allowsRecordSearch, new SearchBox(layout, settings, allowsRecordSearch));
       cached = current;
     }
     return current.box;
+  }
+
+  private static boolean allowsRecordSearch(List<Member> members) {
+    List<String> coordinators = Releases.listActiveHolders(members, Role.COORDINATOR);
+    return members.stream()
+        .filter(member -> member.releaseNumber() < RECORD_SEARCH_RELEASE)
+        .noneMatch(member -> coordinators.contains(member.name()));
   }
 
   Map<String, SearchBox.Statement> createQueries(ApiCall call) {

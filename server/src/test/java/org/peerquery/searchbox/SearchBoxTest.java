@@ -136,6 +136,30 @@ class SearchBoxTest {
                     .contains("unit_place.unit_id = unit.id AND (unit_place.name <> 'Paris'"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "unit_agent.role <> 'donor' AND unit_place.name <> 'Paris' | ?)",
+        "unit_agent.role <> 'donor' | ?, unit)",
+        "unit.title <> 'name' | ?, unit)"
+      })
+  void searchesRecordsOnlyIfThatFindsNoHiddenRow(String where, String expectedArguments)
+      throws Exception {
+    String schema =
+        """
+        CREATE TABLE unit (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE unit_agent (unit_id INTEGER REFERENCES unit (id), role TEXT, name TEXT);
+        CREATE TABLE unit_place (unit_id INTEGER REFERENCES unit (id), name TEXT);
+        """;
+    String settings =
+        "table: unit, columns: [title, unit_agent.name, unit_place.name], where: " + where;
+    assertThat(
+            createQueries(schema, "tables: all\nsearch_box: {" + settings + "}").get("rows").sql())
+        .contains("SEARCH((unit.title, unit_agent.name, unit_place.name), " + expectedArguments);
+  }
+
   @Test
   void refusesAnUnknownColumn() {
     assertThatThrownBy(
@@ -149,7 +173,8 @@ class SearchBoxTest {
       throws Exception {
     Catalog catalog = SqliteFixture.createCatalog(directory, schema, peerYaml);
     Layout layout = catalog.getLayout();
-    SearchBox box = new SearchBox(layout, catalog.getConfig().searchBox());
+    SearchBox box =
+        new SearchBox(layout, catalog.getConfig().searchBox(), /* allowsRecordSearch= */ true);
     for (SearchBox.Request request : List.of(REQUEST, NARROWED_REQUEST)) {
       for (SearchBox.Statement query : box.createQueries(request).values()) {
         new QueryParser().parseQuery(query.sql(), new ArrayList<>(query.params()), "peer", layout);

@@ -42,7 +42,7 @@ class PublicSearchRoutesTest {
             new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null),
             new SavedSearch("Open", "SELECT c FROM t", List.of(), true, null),
             new SavedSearch("Open (2)", "SELECT d FROM t", List.of(), true, null)),
-        new SearchBoxRequests(() -> new Layout(List.of()), SearchBoxSettings.DEFAULT));
+        new SearchBoxRequests(() -> new Layout(List.of()), List::of, SearchBoxSettings.DEFAULT));
   }
 
   @Test

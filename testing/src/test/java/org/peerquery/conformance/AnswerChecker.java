@@ -5,15 +5,20 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.execute.Answer;
 import org.peerquery.logic.SearchPattern;
+import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
+import org.peerquery.model.Select;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.reference.ReferenceAnswer;
 import org.peerquery.reference.ReferenceEvaluator;
@@ -21,6 +26,10 @@ import org.peerquery.reference.Rows;
 
 /** Checks the answers to one query against all that the reference evaluator says of them. */
 public record AnswerChecker(ReferenceEvaluator reference, String peer, Query query) {
+  /** Matches {@code OR} outside quotes. */
+  private static final Pattern ALTERNATIVE_SEPARATOR =
+      Pattern.compile(" OR (?=[^\"]*(?:\"[^\"]*\"[^\"]*)*$)");
+
   /** Returns the first broken guarantee, which is named before a colon, or null. */
   public @Nullable String findViolation(Answer answer, Set<String> failingPeers) {
     ReferenceAnswer expected = reference.evaluateQuery(peer, query);
@@ -54,25 +63,72 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
     // Each peer that can contribute is listed, so an unlisted one counts as covered.
     Set<String> covered = new TreeSet<>(reference.getOrigins());
     covered.removeAll(answer.unreached().keySet());
-    List<Row> missing = findMissingRows(rows, evaluateOn(covered).unlimitedRows());
-    if (!missing.isEmpty() && !mayWithholdRows(answer)) {
+    Query required = answer.isComplete() ? query : omitWithholdableRows();
+    List<Row> missing =
+        findMissingRows(
+            rows,
+            reference.restrictToOrigins(covered).evaluateQuery(peer, required).unlimitedRows());
+    if (!missing.isEmpty()) {
       return "missing rows of covered peers: " + missing + " of " + covered + " are not in " + rows;
     }
     return findWrongSources(answer);
   }
 
-  /** {@link SearchExclusionTest} checks that only the rows at risk are withheld. */
-  private boolean mayWithholdRows(Answer answer) {
-    return !answer.isComplete()
-        && query.branches().stream()
-            .flatMap(branch -> Conditions.listSearches(branch).stream())
-            .anyMatch(
-                search ->
-                    !search.records().isEmpty()
-                        && SearchPattern.parsePattern(search.text()).hasExclusions()
-                        && (reference.hasNetworkScope()
-                            || Expressions.listFromIndexes(search.listKeyExpressions()).size()
-                                > 1));
+  /** Narrows the query to the rows that no data of an unreached peer could exclude. */
+  private Query omitWithholdableRows() {
+    List<Select> branches = new ArrayList<>();
+    for (Select branch : query.branches()) {
+      List<List<Condition>> variants =
+          Conditions.listConjuncts(branch.where()).stream().map(this::listCertainVariants).toList();
+      List<Condition> products = List.of(Condition.TRUE);
+      for (List<Condition> alternatives : variants) {
+        products =
+            products.stream()
+                .flatMap(
+                    left ->
+                        alternatives.stream()
+                            .<Condition>map(right -> new Condition.And(List.of(left, right))))
+                .toList();
+      }
+      products.forEach(
+          where ->
+              branches.add(
+                  new Select(branch.from(), where, branch.outputs(), branch.storedOnly())));
+    }
+    return new Query(query.columnNames(), branches, List.of(), OptionalLong.empty(), 0);
+  }
+
+  /**
+   * Another peer's words can reach a row only through a join or a network-scoped mapping. They
+   * cannot exclude it from an alternative without {@code -word}, or if its searched cells are
+   * known.
+   */
+  private List<Condition> listCertainVariants(Condition conjunct) {
+    if (!(conjunct instanceof Condition.Search search)
+        || search.records().isEmpty()
+        || !SearchPattern.parsePattern(search.text()).hasExclusions()
+        || (!reference.hasNetworkScope()
+            && Expressions.listFromIndexes(search.listKeyExpressions()).size() == 1)) {
+      return List.of(conjunct);
+    }
+    String textWithoutExclusions =
+        ALTERNATIVE_SEPARATOR
+            .splitAsStream(search.text())
+            .filter(text -> !SearchPattern.parsePattern(text).hasExclusions())
+            .collect(Collectors.joining(" OR "));
+    Condition withoutExclusions =
+        new Condition.Search(
+            search.operands(),
+            search.records(),
+            search.distinguishingCells(),
+            textWithoutExclusions,
+            search.mode());
+    if (search.isRecordScoped()) {
+      return List.of(withoutExclusions);
+    }
+    List<Condition> withKnownCells = new ArrayList<>(List.of(search));
+    search.operands().forEach(operand -> withKnownCells.add(new Condition.NotNull(operand)));
+    return List.of(withoutExclusions, new Condition.And(withKnownCells));
   }
 
   private static @Nullable String findNeedlessFailure(Answer answer, Set<String> failingPeers) {

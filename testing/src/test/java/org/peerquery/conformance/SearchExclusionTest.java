@@ -169,6 +169,87 @@ final class SearchExclusionTest {
     checkSenderIsFound(", id INTEGER PRIMARY KEY");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(s.name, a.name), 'forster -huber')",
+        "(s.name, a.name), 'forster -huber') AND l.year > 1790",
+        "(l.title, s.name), 'forster -reise')",
+        "(s.name, l.title), 'forster -reise')"
+      })
+  void recordIsNotExcludedForAnotherRecordOfTheSamePerson(String search) {
+    String table =
+        "CREATE TABLE %s (id INTEGER PRIMARY KEY, title TEXT, year INTEGER, sender_id INTEGER REFERENCES person (id), addressee_id INTEGER REFERENCES person (id));";
+    String schema =
+        "CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT);" + table.formatted("letter");
+    String rule =
+        "INSERT INTO asker.letter SELECT MAKE_KEY('%1$s', l.id), l.title, l.year, MAKE_KEY('person', l.sender_id), MAKE_KEY('person', l.addressee_id) FROM owner.%1$s l;";
+    String rows =
+        """
+        INSERT INTO person VALUES (1, 'Forster'), (2, 'Huber');
+        INSERT INTO letter VALUES (1, 'Reise', 1790, 1, 2), (2, NULL, 1791, 1, NULL);
+        INSERT INTO draft VALUES (1, NULL, 1792, 1, NULL);
+        """;
+    try (LocalNetwork network =
+        createNetwork(
+            Map.of("asker", schema, "owner", schema + table.formatted("draft") + rows),
+            Map.of(
+                "to_asker",
+                "INSERT INTO asker.person SELECT MAKE_KEY('person', p.id), p.name FROM owner.person p;"
+                    + rule.formatted("letter")
+                    + rule.formatted("draft")))) {
+      assertThat(
+              runQuery(
+                  network,
+                  "SELECT l.year FROM letter l JOIN person s ON s.id = l.sender_id LEFT JOIN person a ON a.id = l.addressee_id WHERE SEARCH("
+                      + search))
+          .containsExactly(List.of(1791L), List.of(1792L));
+    }
+  }
+
+  @Test
+  void copyOfAChildRowWithoutTheExcludedWordIsExcluded() {
+    checkCopyIsExcluded("a.role, a.surname");
+  }
+
+  @Test
+  @ExpectedToFail("a rewritten searched cell is taken for that of another row of the record")
+  void copyWithARewrittenSearchedCellIsExcluded() {
+    checkCopyIsExcluded("a.role, 'Mr ' || a.surname");
+  }
+
+  @Test
+  @ExpectedToFail("in a table of parts, each differing cell is taken for that of another part")
+  void copyOfAChildRowWithARewrittenRoleIsExcluded() {
+    checkCopyIsExcluded("'correspondent', a.surname");
+  }
+
+  private void checkCopyIsExcluded(String copiedCells) {
+    String schema =
+        "CREATE TABLE agent (number INTEGER, role TEXT, surname TEXT, forename TEXT, PRIMARY KEY (number, role));";
+    String rule = "INSERT INTO %s.agent SELECT a.number, %s FROM %s.agent a;";
+    String allCells = "a.role, a.surname, a.forename";
+    try (LocalNetwork network =
+        createNetwork(
+            Map.of(
+                "asker",
+                schema,
+                "relay",
+                schema,
+                "owner",
+                schema + "INSERT INTO agent VALUES (1, 'sender', 'Forster', 'Georg');"),
+            Map.of(
+                "direct", rule.formatted("asker", allCells, "owner"),
+                "to_relay", rule.formatted("relay", copiedCells + ", NULL", "owner"),
+                "from_relay", rule.formatted("asker", allCells, "relay")))) {
+      assertThat(
+              runQuery(
+                  network,
+                  "SELECT role FROM agent WHERE SEARCH((surname, forename), 'forster -georg')"))
+          .isEmpty();
+    }
+  }
+
   private void checkSenderIsFound(String primaryKey) {
     String rule =
         "INSERT INTO asker.party (letter_id, role, surname, forename) SELECT MAKE_KEY('letter', l.id), '%1$s', l.surname, l.%1$s FROM owner.letter l;";
