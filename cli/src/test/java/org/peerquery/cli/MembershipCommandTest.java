@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.reference.NetworkDirectory;
@@ -139,5 +140,17 @@ class MembershipCommandTest {
                     "peer", "recover", "--state", directory.resolve("jena"), "--accept-data-loss")
                 .out())
         .startsWith("jena is the only voter");
+  }
+
+  @Test
+  @ExpectedToFail("any registry directory counts as a membership, even without its members file")
+  void interruptedCreateCanBeRepeated() throws IOException {
+    assertThat(createState("create", "bonn", "bonn").exitStatus()).isZero();
+    // The command writes these files after the log.
+    Files.delete(directory.resolve("bonn/registry/members"));
+    Files.delete(directory.resolve("bonn/location"));
+
+    CommandResult repetition = createState("create", "bonn", "bonn");
+    assertThat(repetition.exitStatus()).as(repetition.err()).isZero();
   }
 }

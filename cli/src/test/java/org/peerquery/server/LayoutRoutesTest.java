@@ -6,12 +6,14 @@ import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandResult.runCommand;
 import static org.peerquery.storage.SqliteFixture.executeSql;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.RoleCounts;
@@ -218,5 +220,114 @@ class LayoutRoutesTest {
       assertThat(runAsAdmin(cluster, "peer", "check-layout", reordered.resolve("peer.yaml")).out())
           .contains("with broken rules: 1");
     }
+  }
+
+  @Test
+  @ExpectedToFail("check-layout ignores accepted-layout.json, so it withholds no view")
+  void layoutCheckReportsTheRuleOfAViewThatWouldBeWithheld() throws Exception {
+    String tables =
+        "CREATE TABLE item (id INTEGER, title TEXT); CREATE TABLE embargo (item_id INTEGER)";
+    String config =
+        """
+        tables: [embargo]
+        views:
+          letter: SELECT title FROM item WHERE NOT EXISTS (SELECT * FROM embargo e WHERE e.item_id = item.id)
+        """;
+    Path owner = directory.resolve("network/peers/jena");
+    Path planned = directory.resolve("planned");
+    SqliteFixture.createCatalog(owner, tables, config);
+    SqliteFixture.createCatalog(planned, tables, config);
+    SqliteFixture.createCatalog(
+        directory.resolve("network/peers/bonn"), "CREATE TABLE letter (title TEXT)", "tables: all");
+    writeMapping("to_bonn", "INSERT INTO bonn.letter SELECT title FROM jena.letter");
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      String changeSql = "ALTER TABLE item ADD shelf TEXT";
+      executeSql(planned, changeSql);
+      CommandResult check =
+          runAsAdmin(cluster, "peer", "check-layout", planned.resolve("peer.yaml"));
+      executeSql(owner, changeSql);
+      waitUntil("the view is withheld", () -> !listNames(cluster).contains("letter"));
+
+      assertThat(check.out()).contains("with broken rules: 1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("check-layout reads the baseline layouts by a version that is no longer retained")
+  void layoutCheckAcceptsARepairAfterHistoryCompaction() throws Exception {
+    createLinkedCatalogs();
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      breakMappingIntoJena(cluster);
+      // Over 16 MiB of replaced texts make the registry drop the version before the break.
+      for (int index = 0; index < 70; index++) {
+        cluster
+            .getClient("bonn")
+            .putMapping(
+                "to_bonn",
+                "INSERT INTO bonn.note SELECT title FROM jena.note -- "
+                    + index
+                    + "x".repeat(250_000));
+      }
+
+      assertThat(
+              runAsAdmin(cluster, "peer", "check-layout", directory.resolve("restored/peer.yaml"))
+                  .out())
+          .contains("with broken rules: 0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("apply compares only the texts, and warns only of a suspended mapping")
+  void applySavesOrReportsAnUnchangedBrokenMapping() throws Exception {
+    createLinkedCatalogs();
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      breakMappingIntoJena(cluster);
+
+      CommandResult result =
+          runAsAdmin(cluster, "mapping", "apply", directory.resolve("network/mappings"));
+      assertThat(result.out() + result.err()).contains("to_jena");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a former member's name is refused like a misspelled target")
+  void applySkipsTheFilesOfAFormerMember() throws Exception {
+    createLinkedCatalogs();
+    Files.delete(directory.resolve("network/mappings/to_jena.sql"));
+    SqliteFixture.createCatalog(
+        directory.resolve("network/peers/ulm"), "CREATE TABLE note (title TEXT)", "tables: all");
+    writeMapping("to_ulm", "INSERT INTO ulm.note SELECT title FROM bonn.note");
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      cluster.getClient("ulm").requestText("DELETE", "/v1/peers/ulm", "");
+
+      CommandResult result =
+          runAsAdmin(cluster, "mapping", "apply", directory.resolve("network/mappings"));
+      assertThat(result.exitStatus()).as(result.err()).isZero();
+    }
+  }
+
+  private void writeMapping(String name, String sql) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("network/mappings")).resolve(name + ".sql"), sql);
+  }
+
+  /** Creates bonn, jena, the mapping {@code to_jena}, and a copy of jena in {@code restored}. */
+  private void createLinkedCatalogs() throws Exception {
+    for (String path : List.of("network/peers/bonn", "network/peers/jena", "restored")) {
+      SqliteFixture.createCatalog(
+          directory.resolve(path),
+          "CREATE TABLE letter (sender TEXT, addressee TEXT); CREATE TABLE note (title TEXT)",
+          "tables: all");
+    }
+    writeMapping("to_jena", "INSERT INTO jena.letter SELECT * FROM bonn.letter");
+  }
+
+  /** Reorders jena's columns, so that the text of {@code to_jena} fits with another meaning. */
+  private void breakMappingIntoJena(TestCluster cluster) throws Exception {
+    executeSql(
+        directory.resolve("network/peers/jena"),
+        "BEGIN; DROP TABLE letter; CREATE TABLE letter (addressee TEXT, sender TEXT); COMMIT");
+    waitUntil(
+        "to_jena is broken", () -> runAsAdmin(cluster, "status").out().contains("mapping_broken"));
   }
 }

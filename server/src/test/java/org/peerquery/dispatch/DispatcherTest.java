@@ -27,13 +27,26 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
+import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
+import org.peerquery.model.MappingPath;
 import org.peerquery.model.QueryBudget;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueType;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
@@ -534,6 +547,55 @@ class DispatcherTest {
         var _ = network.dispatchCommands(peer -> peer == 5 ? "hold" : "empty", 1, createDeadline());
       }
       assertThat(dispatchEcho(network)).containsEntry(5, UnreachedReason.OVERLOADED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("it is sent, and release 0 then closes the connection of all other queries")
+  void nearWordSelectionIsNotSentToAMemberOfRelease0() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 0)) {
+      network.setReleaseNumber(3, 0);
+      Domain nearWord = Domain.ofPattern(WordPattern.parsePattern("forster~", false));
+      Selection selection = new Selection(List.of(new Selection.Filter(0, nearWord)), null, 1);
+
+      // The evaluator of p3 echoes each subquery that it receives.
+      List<SubqueryResult> results =
+          TestNetwork.dispatchCommands(
+                  network.getDispatcher(), _ -> "echo", selection, createDeadline())
+              .join();
+      assertThat(listFailures(results)).containsOnlyKeys(3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("release 0 reports an unknown revision as a database error, which is passed on")
+  void periodSubqueryListsNoDatabaseErrorForAMemberOfRelease0() {
+    Column period = new Column("written", ValueType.PERIOD, false, false, false, null);
+    Conjunction part =
+        new Conjunction(List.of(new Atom(0, new int[] {0}, false)), List.of(), List.of());
+    EncodedSubquery subquery =
+        GoalCodec.encodeSubquery(
+            new Subquery(1, List.of(new Goal(1, 0, part, List.of()))),
+            new Layout(List.of(new Table("letter", List.of(period)))));
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 0)) {
+      // Release 0 gives this reply to a subquery that requires Messages.PERIOD_REVISION.
+      network.replaceEvaluator(
+          3,
+          (tasks, listener) ->
+              listener.accept(
+                  SubqueryEvaluator.Completion.failTasks(tasks, UnreachedReason.DATABASE_ERROR)));
+      network.setReleaseNumber(3, 0);
+
+      List<SubqueryResult> results =
+          network
+              .getDispatcher()
+              .dispatchSubqueries(
+                  TestNetwork.ASKER,
+                  List.of(new PeerSubquery("p3", subquery, List.of(MappingPath.Empty.INSTANCE))),
+                  new Selection(List.of(), null, 1),
+                  createDeadline())
+              .join();
+      assertThat(listFailures(results)).doesNotContainValue(UnreachedReason.DATABASE_ERROR);
     }
   }
 

@@ -84,6 +84,13 @@ public final class TestNetwork implements AutoCloseable {
     return dispatchers[index];
   }
 
+  /** Changes only the directory entry of the peer at {@code index}. */
+  void setReleaseNumber(int index, int releaseNumber) {
+    Member member = addressBook.findMember("p" + index);
+    addressBook.putMember(
+        Member.fromProto(member.toProto().toBuilder().setReleaseNumber(releaseNumber).build()));
+  }
+
   void restartPeer(int index) {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort());
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.NetworkListing;
@@ -402,6 +403,21 @@ class MembershipTest {
       assertThatThrownBy(() -> changes.removePeer("founder", RemovalMode.DELETE, createDeadline()))
           .hasMessage("the disk is full");
       assertThat(network.listVoters("founder")).containsExactly("founder");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("an invitation lists the voters as contacts, but not its author")
+  void invitationHasAContactBesidesTheOnlyVoter() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "founder", "bonn").startNodes("founder bonn")) {
+      String invitation =
+          network.getNode("bonn").invitePeer("jena", false, List.of(), createDeadline()).join();
+
+      // Once founder has left, a join reaches the network only through another contact.
+      assertThat(Invitation.parseInvitation(invitation).members())
+          .extracting(member -> member.name())
+          .contains("bonn");
     }
   }
 }

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Enumerates all pairs of quorums. Those depend only on how many witnesses, voters and reserves
@@ -44,6 +46,17 @@ class ReserveQuorumTest {
     assertThat(countMinOverlap(group, isWrite, group::intersectsEachWrite)).isPositive();
     assertThat(countMinOverlap(group, isWrite, group::hasReserveQuorum)).isPositive();
     assertThat(listQuorums(group, group::hasReserveQuorum).isEmpty()).isEqualTo(reserveCount == 0);
+  }
+
+  @Test
+  @ExpectedToFail("with 12 reserves, a read needs a seventh witness or half of the reserves")
+  void threeVotersWithSixWitnessesResumeInANetworkOf26Members() {
+    WitnessGroup group =
+        new WitnessGroup(createNames("w", 9), createNames("v", 4), createNames("r", 12));
+    List<String> otherVoters = createNames("v", 2);
+    List<String> runningMembers =
+        Stream.concat(createNames("w", 6).stream(), otherVoters.stream()).toList();
+    assertThat(group.hasReadQuorum(runningMembers, otherVoters)).isTrue();
   }
 
   private static int countMinOverlap(

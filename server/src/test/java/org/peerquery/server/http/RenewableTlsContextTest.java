@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import javax.net.ssl.SSLSessionContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.security.CertificateChains;
 import org.peerquery.security.Identity;
 
@@ -79,5 +81,44 @@ final class RenewableTlsContextTest {
     assertThat(new ProcessBuilder("mkfifo", chainFile.toString()).start().waitFor()).isZero();
     assertThat(context.cipherSuites()).isEqualTo(generated.cipherSuites());
     Files.write(chainFile, new byte[0]);
+  }
+
+  @Test
+  @ExpectedToFail("only a connection starts a reload, and it waits at most 50 ms for the result")
+  void renewedCertificateIsLoadedBeforeTheNextConnection(@TempDir Path directory) throws Exception {
+    Path chainFile = directory.resolve("chain.pem");
+    Path keyFile = directory.resolve("key.pem");
+    SslContext context =
+        new RenewableTlsContext(chainFile, keyFile, () -> SslContextBuilder.forClient().build());
+    Identity renewed = Identity.generateIdentity("renewed");
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+    try {
+      renewed.saveFile(keyFile);
+      Files.writeString(chainFile, renewed.formatCertificate());
+      Thread.sleep(3 * RenewableTlsContext.CHECK_INTERVAL_MILLIS);
+    } finally {
+      System.setErr(standardError);
+      Reference.reachabilityFence(context);
+    }
+
+    // Any call of context would start the reload, so only the log shows an earlier one.
+    assertThat(log.toString(StandardCharsets.UTF_8))
+        .contains("New connections use the certificate in " + chainFile);
+  }
+
+  @Test
+  @ExpectedToFail("the constructor throws for a key that does not belong to the certificate")
+  void startBetweenTheRenewalsOfKeyAndChainSucceeds(@TempDir Path directory) throws Exception {
+    Path chainFile =
+        Files.writeString(
+            directory.resolve("chain.pem"), Identity.generateIdentity("old").formatCertificate());
+    Path keyFile = directory.resolve("key.pem");
+    Identity.generateIdentity("renewed").saveFile(keyFile);
+    SslContext generated = SslContextBuilder.forClient().build();
+
+    assertThat(new RenewableTlsContext(chainFile, keyFile, () -> generated).sessionContext())
+        .isSameAs(generated.sessionContext());
   }
 }
