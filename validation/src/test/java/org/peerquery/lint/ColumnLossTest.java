@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.lint.LossRanker.MappingLoss;
+import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingGraph;
 
 class ColumnLossTest {
   private final TestGraph graph =
@@ -182,5 +185,69 @@ class ColumnLossTest {
         .containsExactly(List.of("p29_to_p30", 30L * 40, 30, 40));
     assertThatThrownBy(() -> LossRanker.rankMappings(graph.getGraph(), Deadline.afterMillis(0)))
         .hasMessageContaining("deadline");
+  }
+
+  @Test
+  @ExpectedToFail("ColumnReach ignores the inputs of MAKE_KEY")
+  void namesTheMappingWhoseNullKeyUnlinksAColumn() {
+    graph.addPeers("a b", "letter: title, sender, letter_id integer");
+    graph.addPeers("c", "document: id, title", "creator: document_id document, name");
+    graph.loadMapping("INSERT INTO b.letter (title, sender) SELECT title, sender FROM a.letter");
+    graph.loadMapping(
+        """
+        INSERT INTO c.document (id, title) SELECT MAKE_KEY('l', letter_id), title FROM b.letter;
+        INSERT INTO c.creator (document_id, name) SELECT MAKE_KEY('l', letter_id), sender FROM b.letter""");
+    assertThat(followColumn("a", "sender").lostAt())
+        .extracting(ColumnReach.Loss::mapping)
+        .contains("b_to_c");
+  }
+
+  @Test
+  @ExpectedToFail("ColumnRepair reports a lost column only if it can guess the target column")
+  void ranksALostColumnWithoutAGuessedTarget() {
+    graph.addPeers("a", "letter: id, title, subject");
+    graph.addPeers("b", "letter: id, title, field_7");
+    graph.loadMapping("INSERT INTO b.letter (title, field_7) SELECT title, NULL FROM a.letter");
+    graph.loadMapping(formatCopy("c", "d", "title, kind"));
+    assertThat(rankMappings().mappings()).extracting(MappingLoss::mapping).contains("a_to_b");
+  }
+
+  @Test
+  @ExpectedToFail("ColumnReach reads only the mappings that are in force")
+  void namesTheBrokenMappingThatLosesAColumn() {
+    BrokenMapping broken = new BrokenMapping("a_to_b", "a", "b", "letter.heading does not exist");
+    MappingGraph version =
+        new MappingGraph(
+            1,
+            graph.getGraph().layouts(),
+            new TreeMap<>(),
+            new TreeMap<>(Map.of(broken.name(), broken)));
+    assertThat(ColumnReach.describeMember(version, "a").columns().getFirst().lostAt())
+        .extracting(ColumnReach.Loss::mapping)
+        .containsExactly("a_to_b");
+  }
+
+  /** 30 repairs gain 101 arrivals each, and that of wide_source_to_wide_target gains 120. */
+  @Test
+  @ExpectedToFail("above 256 members, only the 30 mappings with the best estimates are counted")
+  void ranksTheBestRepairFirstAbove256Members() {
+    graph.addPeers("p0", "letter: id, title, sender");
+    for (int index = 1; index <= 100; index++) {
+      graph.addPeers("p" + index, "letter: id, title, sender");
+      graph.loadMapping(formatCopy("p" + (index - 1), "p" + index, "title, sender"));
+    }
+    for (int index = 0; index < 30; index++) {
+      graph.addPeers("source" + index, "letter: id, title, sender");
+      graph.loadMapping(formatCopy("source" + index, "p0", "title"));
+    }
+    String columns =
+        IntStream.range(0, 120).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+    graph.addPeers("wide_source wide_target", "letter: id, title, " + columns);
+    graph.loadMapping(formatCopy("wide_source", "wide_target", "title"));
+    for (int index = graph.getGraph().layouts().size(); index < 257; index++) {
+      graph.addPeers("unmapped" + index, "letter: id, title");
+    }
+    assertThat(rankMappings().mappings().getFirst().mapping())
+        .isEqualTo("wide_source_to_wide_target");
   }
 }

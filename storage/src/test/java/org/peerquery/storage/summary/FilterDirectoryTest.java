@@ -17,9 +17,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.record.FilterDefinition;
 import org.peerquery.storage.MappedFiles;
 
@@ -188,6 +191,40 @@ class FilterDirectoryTest {
       assertThat(transfer.finishSummary().hasFilter(0, 0)).isFalse();
     }
     assertThat(listFiles()).isEmpty();
+  }
+
+  /** The young generation of the child process is so large that no garbage collection runs. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @ExpectedToFail("only the garbage collector unmaps a deleted filter file")
+  void replacedFilesAreUnmapped() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-Xms1g",
+                "-Xmx1g",
+                "-Xmn900m",
+                "-XX:MetaspaceSize=256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FilterDirectoryTest.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+    List<String> lines = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).as("%s", lines).isZero();
+    assertThat(lines).filteredOn(line -> line.endsWith(".filter (deleted)")).hasSizeLessThan(3);
+  }
+
+  /** Replaces a filter in the directory {@code arguments[0]}, and prints the memory mappings. */
+  public static void main(String[] arguments) throws IOException {
+    FilterDirectory files = new FilterDirectory(Path.of(arguments[0]));
+    DataSummary copy = finishCopy(BEFORE, null, files);
+    for (int round = 0; round < 10; round++) {
+      copy = finishCopy(round % 2 == 0 ? AFTER : BEFORE, copy, files);
+    }
+    System.out.println(Files.readString(Path.of("/proc/self/maps")));
   }
 
   /** Checks the copy, and returns the number of bytes transferred. */
