@@ -41,7 +41,7 @@ class PublicSearchLimitsTest {
           return answer;
         },
         List.of(new SavedSearch("Open", "SELECT a FROM t", List.of(), true, null)),
-        new SearchBoxRequests(() -> new Layout(List.of()), SearchBoxSettings.DEFAULT));
+        new SearchBoxRequests(() -> new Layout(List.of()), List::of, SearchBoxSettings.DEFAULT));
     DefaultHttpRequest request =
         new DefaultHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/public/answer?search=Open");
@@ -65,7 +65,8 @@ class PublicSearchLimitsTest {
         "bonn",
         (_, _) -> new CompletableFuture<>(),
         List.of(),
-        new SearchBoxRequests(layout::join, new SearchBoxSettings(null, List.of(), null, true)));
+        new SearchBoxRequests(
+            layout::join, List::of, new SearchBoxSettings(null, List.of(), null, true)));
     routes.addBlockingRoute(
         "GET", "/metrics", Access.QUERY, _ -> ApiResponse.ofFields(200, _ -> {}));
     // No public request ends before layout is complete.

@@ -66,7 +66,7 @@ final class SearchBoxAnswerTest {
 
   private List<Row> searchRows(String text, Map<String, String> filters) {
     SearchBox.Statement statement =
-        new SearchBox(network.getGraph().getLayout("a"), SearchBoxSettings.DEFAULT)
+        new SearchBox(network.getGraph().getLayout("a"), SearchBoxSettings.DEFAULT, true)
             .createQueries(new SearchBox.Request(text, filters, List.of(), List.of()))
             .get("rows");
     Query query = network.parseQuery("a", statement.sql(), new ArrayList<>(statement.params()));
