@@ -8,3 +8,5 @@
 - **Tests.** `KeyCheckTest.refusesAKeyThatLinksJoinedRowsToALetterWithOnlyItsBox` was expected to fail. `remedyForARepeatedKeyNamesOnlyThatKeyAndThenTheCountGetsAWarning` there, `MappingValidatorTest.firstLoadRefusesAnAmbiguousKey` and `ambiguousKeyOfAnEarlierFirstLoadIsBroken`, and `ProblemIndexTest`.
 - **Scripts.** `k1_key_from_box_crosses_senders.py`, `k55_first_load_crosses_senders.py`, `refusal_advice_crosses_persons.py` and `upgrade_breaks_mapping_silently.py`. `compaction_breaks_first_mapping.py` needs `cluster up` to accept its key, so `compaction_keeps_first_mapping.py` replaces it.
 - **Cost.** Such saved mappings are broken after the upgrade until they say `SET KEYS`. Seven case files needed that line, and no mapping of `hard`, `extreme` or `irregular` at 200 to 300 peers. Each voter parses all mappings once after its start, which was not timed.
+- **The generator `irregular`.** At 800 peers, seed 733 had a mapping that `network check` of 6a31a825 reports as ambiguous too: a place key from its name, in two record tables. The generator now declares such keys `BY VALUE`,
+  in 78 of that seed's 3,032 mappings. Compare two builds on one generator's output.
