@@ -66,7 +66,10 @@ final class SearchBoxAnswerTest {
 
   private List<Row> searchRows(String text, Map<String, String> filters) {
     SearchBox.Statement statement =
-        new SearchBox(network.getGraph().getLayout("a"), SearchBoxSettings.DEFAULT, true)
+        new SearchBox(
+                network.getGraph().getLayout("a"),
+                SearchBoxSettings.DEFAULT,
+                /* allowsRecordSearch= */ true)
             .createQueries(new SearchBox.Request(text, filters, List.of(), List.of()))
             .get("rows");
     Query query = network.parseQuery("a", statement.sql(), new ArrayList<>(statement.params()));
