@@ -1,7 +1,9 @@
 package org.peerquery.dispatch;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.MemoryBudget;
 import org.peerquery.transport.NettyTransport;
 
@@ -17,9 +19,17 @@ public final class MemoryPool {
   /** A query or reply that holds more must stay within the {@link #getBulkLimit bulk limit}. */
   static final long MAX_SMALL_BYTES = 1 << 20;
 
+  /** Up to this many large queries share the bulk limit in the order of their results. */
+  private static final int MAX_UNRANKED_QUERY_COUNT = 8;
+
+  /** Refused queries end quickly, so the count also dips while an overload lasts. */
+  private static final long RANKING_MILLIS = 2_000;
+
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicInteger largeQueryCount = new AtomicInteger();
   private final LongSupplier externalBytes;
+  private volatile Deadline rankingDeadline = Deadline.afterMillis(0);
 
   public MemoryPool(long capacityBytes) {
     this(capacityBytes, () -> 0);
@@ -57,13 +67,22 @@ public final class MemoryPool {
   }
 
   /**
-   * Reserves for a query that then holds {@code queryBytes}. The more it holds, the more of the
-   * pool it may fill, so that some of many competing queries finish instead of none.
+   * Reserves for a query that then holds {@code queryBytes}. While many large queries compete, one
+   * may fill more of the pool the more it holds, so that some finish instead of none.
    */
   boolean tryReserveForQuery(long byteCount, long queryBytes) {
-    return queryBytes <= MAX_SMALL_BYTES
-        ? tryReserve(byteCount)
+    if (queryBytes <= MAX_SMALL_BYTES) {
+      return tryReserve(byteCount);
+    }
+    return rankingDeadline.isExpired()
+        ? tryReserveBulk(byteCount)
         : tryReserveWithin(byteCount, Math.min(getBulkLimit(), capacityBytes / 3 + 2 * queryBytes));
+  }
+
+  void addLargeQueries(int count) {
+    if (largeQueryCount.addAndGet(count) > MAX_UNRANKED_QUERY_COUNT) {
+      rankingDeadline = Deadline.afterMillis(RANKING_MILLIS);
+    }
   }
 
   /** Returns whether {@link #tryReserveBulk} would succeed. */

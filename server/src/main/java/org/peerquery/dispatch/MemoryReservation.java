@@ -7,6 +7,7 @@ import org.peerquery.model.PeerQueryException;
 public final class MemoryReservation implements AutoCloseable {
   private final MemoryPool pool;
   private long heldBytes;
+  private boolean isLargeQuery;
   private boolean isClosed;
 
   public MemoryReservation(MemoryPool pool) {
@@ -37,12 +38,23 @@ public final class MemoryReservation implements AutoCloseable {
     }
   }
 
+  /** Counts this reservation's query among the pool's large ones, until it is closed. */
+  synchronized void markLargeQuery() {
+    if (!isClosed && !isLargeQuery) {
+      isLargeQuery = true;
+      pool.addLargeQueries(1);
+    }
+  }
+
   public synchronized long getHeldBytes() {
     return heldBytes;
   }
 
   @Override
   public synchronized void close() {
+    if (isLargeQuery && !isClosed) {
+      pool.addLargeQueries(-1);
+    }
     isClosed = true;
     pool.releaseBytes(heldBytes);
     heldBytes = 0;

@@ -210,6 +210,9 @@ final class ResultCollector {
         || queryBytes > budget.getBulkLimit()) {
       return UnreachedReason.ROW_LIMIT;
     }
+    if (queryMemory != null && queryBytes > MemoryPool.MAX_SMALL_BYTES) {
+      queryMemory.markLargeQuery();
+    }
     if (!budget.tryReserveForQuery(byteCount, queryBytes)) {
       return UnreachedReason.OVERLOADED;
     }

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
 
 import io.netty.channel.EventLoopGroup;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.SubqueryResult;
@@ -128,6 +130,45 @@ class ResultCollectorTest {
     heldBytes.keySet().forEach(MemoryReservation::close);
     assertThat(budget.getUsedBytes()).isZero();
     assertThat(peakBytes).isGreaterThan(CAPACITY_BYTES / 2);
+  }
+
+  @Test
+  void unsentAnswersAndFewLargeQueriesLeaveTheRestOfThePoolToASmallerOne() {
+    MemoryPool pool = new MemoryPool(120 << 20);
+    pool.forceReserve(50 << 20);
+    assertThat(dispatchMebibytes(pool, new MemoryReservation(pool), 2)).isNull();
+    assertThat(dispatchMebibytes(pool, new MemoryReservation(pool), 20)).isNull();
+    assertThat(dispatchMebibytes(pool, new MemoryReservation(pool), 20)).isNull();
+    assertThat(dispatchMebibytes(pool, new MemoryReservation(pool), 2)).isNull();
+  }
+
+  @Test
+  void smallerQueriesYieldToTheLargestOnlyWhileManyCompete() throws Exception {
+    MemoryPool pool = new MemoryPool(120 << 20);
+    MemoryReservation largest = new MemoryReservation(pool);
+    List<MemoryReservation> others =
+        Stream.generate(() -> new MemoryReservation(pool)).limit(9).toList();
+    assertThat(dispatchMebibytes(pool, largest, 26)).isNull();
+    others.subList(1, 9).forEach(other -> assertThat(dispatchMebibytes(pool, other, 2)).isNull());
+    assertThat(dispatchMebibytes(pool, largest, 20)).isNull();
+    assertThat(dispatchMebibytes(pool, others.getFirst(), 2)).isEqualTo(UnreachedReason.OVERLOADED);
+
+    others.forEach(MemoryReservation::close);
+    MemoryReservation later = new MemoryReservation(pool);
+    waitUntil("the ranking has ended", () -> dispatchMebibytes(pool, later, 2) == null);
+  }
+
+  /** Delivers {@code rowCount} rows of 1 MiB to {@code query}. Returns the refusal, or null. */
+  private static @Nullable UnreachedReason dispatchMebibytes(
+      MemoryPool pool, MemoryReservation query, int rowCount) {
+    Row row = new Row(new Object[] {"x".repeat(1 << 20)});
+    SubqueryResult result = new SubqueryResult(Collections.nCopies(rowCount, row), false, null);
+    ResultCollector collector = new ResultCollector(1, pool, query);
+    UnreachedReason refusal = collector.tryReserveRows(0, result);
+    if (collector.checkReservation(refusal)) {
+      collector.setResult(0, result);
+    }
+    return refusal;
   }
 
   private static void addResult(ResultCollector collector, int index, byte[] encodedResult) {
