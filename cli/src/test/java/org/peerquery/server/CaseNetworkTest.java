@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.DynamicTest;
@@ -26,7 +27,8 @@ import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.NetworkDirectory;
 
 /**
- * Asks every external case's queries over HTTP, in one network that holds the peers of all cases.
+ * Asks every external case's queries over HTTP, in two networks that each hold the peers of half of
+ * the cases. A peer takes about 28 file descriptors, so all together would exceed 20,000.
  *
  * <p>The peers use real sockets and disks. They share this JVM, because hundreds of JVMs take
  * minutes to start on two cores. {@code -DpeerProcesses=true} gives each its own process.
@@ -37,8 +39,25 @@ class CaseNetworkTest {
   private TestCluster cluster;
 
   @TestFactory
-  Stream<DynamicTest> answersEveryCaseCompletely() throws Exception {
-    List<CaseFile> cases = CaseFile.readAllCases();
+  Stream<DynamicTest> answersEachEvenCaseCompletely() throws Exception {
+    return createCaseTests(0);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> answersEachOddCaseCompletely() throws Exception {
+    return createCaseTests(1);
+  }
+
+  private Stream<DynamicTest> createCaseTests(int indexParity) throws Exception {
+    List<CaseFile> allCases = CaseFile.readAllCases();
+    List<CaseFile> cases =
+        IntStream.range(0, allCases.size())
+            .filter(index -> index % 2 == indexParity)
+            .mapToObj(allCases::get)
+            .toList();
+    assertThat(cases.stream().mapToInt(caseFile -> caseFile.mappings().size()).sum())
+        .as("the mappings, of which a coordinator needs 256 to prepare plans")
+        .isGreaterThanOrEqualTo(256);
     cases.forEach(caseFile -> caseFile.writeNetwork(directory.resolve("network")));
     startCluster(NetworkDirectory.scanDirectory(directory.resolve("network")));
     return cases.stream()
@@ -94,7 +113,7 @@ class CaseNetworkTest {
     }
   }
 
-  /** The network also holds the peers of all other cases, from which no path leads here. */
+  /** The network also holds the peers of other cases, from which no path leads here. */
   private static void assertExclusions(
       CaseFile caseFile, CaseFile.CaseQuery query, JsonNode answer) {
     List<String> listed = new ArrayList<>(answer.path("covered").findValuesAsText("peer"));
